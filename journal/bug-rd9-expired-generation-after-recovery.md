@@ -1,11 +1,16 @@
-# RD9: after a recovery, a directory whose generation had expired reports a false loss (open)
+# RD9: after a recovery, a directory whose generation had expired reported a false loss
 
 **Found by** a model tester, as a regression of QT7.
 
-**Symptom.** Each run without a new file exits 11, and its advice would repeat everything.
+**Symptom.** Each run without a new file exited 11, and its advice would repeat everything.
 
-**Cause.** A run that sees the generation expired keeps its `last-*` file, and a later recovery makes the absence look like a loss.
+**Cause.** A run that saw the generation expired kept its `last-*` file, and a later recovery made the absence look like a loss.
 
-**Fix.** None yet. Removing the file in that run would narrow it.
+**Fix.** That run removes the file.
 
-**Test.** None yet.
+**Open, and no fix exists.** Suppose that no run comes between the expiry and the recovery. In one history the generation is closed, delivered and
+expires. In another it stays open with unprocessed chunks. Both then lose every copy of the partition at the same time. `stream close` does not involve
+the tap's host, so its files are equal, and the recovered partition is empty in both. The sink may have deleted the results in both. The second history
+needs exit status 11, so the first gets it too. The message now names both possibilities.
+
+**Tests.** `test_generation_that_expired_before_a_recovery_is_no_loss`; `test_unnoticed_expiry_before_a_recovery_is_no_loss` is expected to fail.

@@ -53,6 +53,7 @@ class GenerationHintStore {
   void save_hint(uint32_t generation, const GenerationHint& hint, bool is_live) const;
   std::optional<LastGeneration> load_last_generation() const;
   void save_last_generation(const LastGeneration& last) const;
+  void remove_last_generation() const;
 
  private:
   std::filesystem::path get_last_generation_path() const;

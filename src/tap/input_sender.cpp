@@ -29,6 +29,11 @@ constexpr Duration kStallTime = 3s;
 constexpr std::string_view kShorterCause = "the input starts like an earlier generation, but is shorter";
 constexpr std::string_view kShorterAdvice = "it is not sent; if it differs, use another --stream";
 constexpr std::string_view kLostDataAdvice = "to deliver it, send the input with another --stream";
+constexpr std::string_view kExpiryCondition = " in a recovery (unless it had been closed and had expired before that)";
+
+bool lists_generation(const StreamOpened& opened, uint32_t generation) {
+  return std::ranges::count(opened.generations, generation, &GenerationState::generation) > 0;
+}
 
 ExitCode get_exit_code(StreamRefused::Cause cause) {
   switch (cause) {
@@ -169,14 +174,19 @@ std::optional<uint32_t> InputSender::find_loss_of_released_input(const StreamOpe
       verifier_->has_lost_released_input(generation, released)) {
     return generation;
   }
-  // Without a recovery in between, a generation that is no longer listed has expired.
-  if (!last || last->history >= stream_->get_history()) {
+  if (!last) {
     return std::nullopt;
   }
-  if (std::ranges::count(opened.generations, last->generation, &GenerationState::generation) == 0) {
-    return last->generation;
+  const bool is_listed = lists_generation(opened, last->generation);
+  if (last->history < stream_->get_history()) {
+    if (!is_listed) {
+      return last->generation;
+    }
+    options_.hint_store.save_last_generation({last->generation, stream_->get_history()});
+  } else if (!is_listed) {
+    // Without a recovery in between it has expired, so no later recovery can lose it.
+    options_.hint_store.remove_last_generation();
   }
-  options_.hint_store.save_last_generation({last->generation, stream_->get_history()});
   return std::nullopt;
 }
 
@@ -191,9 +201,9 @@ void InputSender::start_verification(const StreamOpened& opened) {
   if (const std::optional<uint32_t> lost = find_loss_of_released_input(opened)) {
     options_.report_failure(
         {ExitCode::kUnavailable,
-         describe(fmt::format("generation {} has lost accepted data, which this tap has released and does not send "
+         describe(fmt::format("generation {} has lost accepted data{}, which this tap has released and does not send "
                               "again; {}",
-                              *lost, kLostDataAdvice))});
+                              *lost, lists_generation(opened, *lost) ? "" : kExpiryCondition, kLostDataAdvice))});
   } else if (!opened.generations.empty() && opened.generations.back().has_lost_data) {
     Reporter::print_notice(describe(
         fmt::format("generation {} lost data; input after its first {} bytes is sent again where this tap still has it",

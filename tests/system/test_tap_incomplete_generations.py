@@ -176,6 +176,27 @@ def test_directory_reports_that_a_recovery_has_lost_its_files(cluster: Cluster, 
     check_delivery(cluster, names)
 
 
+def send_and_expire_directory(start_cluster: Callable[..., Cluster], directory: Path) -> Cluster:
+    cluster = start_cluster(SMALL_CLUSTER, "--set", "ingress.tombstone_lifetime_s=1")
+    names = write_capture(directory, 0)
+    cluster.run("send", directory)
+    check_delivery(cluster, names)
+    cluster.run("stream", "close", directory.name)
+    wait_until(lambda: directory.name not in cluster.run("stream", "list").stdout, "the generation has expired")
+    return cluster
+
+
+def test_generation_that_expired_before_a_recovery_is_no_loss(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    directory = tmp_path / "captures"
+    directory.mkdir()
+    cluster = send_and_expire_directory(start_cluster, directory)
+    cluster.run("send", directory)
+    recover_from_loss_of_ingress(cluster)
+    cluster.run("send", directory)
+
+
 def test_spool_without_its_progress_and_first_segment_fails_the_run(cluster: Cluster, tmp_path: Path) -> None:
     names = make_names("query", 5000)
     tap = start_tap(cluster, "--spool-bytes", 1 << 20, flush_interval_ms=600_000)
