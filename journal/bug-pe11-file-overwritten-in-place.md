@@ -15,7 +15,9 @@ old last packet left no whole one, so the file was repeated. Bytes that are no r
 **Rejected.** The times alone: a file of captures that were concatenated out of order looks the same, and its rest would never be sent. The ledger's
 existing checksums: they cover prefixes, and the old prefix is gone. Waiting until the old end is gone: a shorter capture never removes it.
 
-**Limit.** A compressed file, or a new capture with earlier times, is still read to the file's end. So is a half-written last packet that ends exactly at the old end. If the old packets stay, the last new one is counted as dropped.
+[RB10](bug-rb10-in-place-ring-within-a-microsecond.md) and [RD7](bug-rd7-in-place-pause-after-last-header.md) have replaced these rules.
+
+**Limit.** A compressed file is still read to the file's end. If the old packets stay, the last new one is counted as dropped.
 
 **Cost.** 40 bytes per present file in the ledger. Such a file is read three times after each change.
 

@@ -1,11 +1,29 @@
-# RB10: a ring that is overwritten in place can still repeat packets (open)
+# RB10: a ring that is overwritten in place still repeated packets
 
-**Found by** a model tester, as a rest of PE11.
+**Found by** a model tester, as a rest of [PE11](bug-pe11-file-overwritten-in-place.md).
 
-**Symptom.** The new capture's first packet had the time of the old one's last. 2,000 packets gave 3,000 events, with exit status 0.
+**Symptom.** The new capture's first packet had the time of the old one's last. 2,000 packets gave 3,000 events, with exit status 0. A step of the
+clock did the same.
 
-**Cause.** Only packets that are strictly earlier than the file's first count as the old capture's rest.
+**Cause.** The reader looked for evidence that packets are old: a final run of up to 1,000 that are earlier than the first. Without it, it sent them.
 
-**Fix.** None tried yet. With a tail checksum that proves the old capture, the first early run that reaches it should suffice.
+**Fix.** The burden of proof is reversed. A writer writes in order, so a byte is known to be written only if a later one has changed; preallocated zeros
+already followed that rule. While the file has the old last packet, the proof of a change is a record header that the old content cannot have: its
+time is outside the range that the ledger has for the old captures. The reader ends before the last such header. So no clock can make it send an old
+packet that the tap has seen; an overlapping one only delays new packets. Packets before the new first one's time prove nothing either, because a lap
+that no tap has read may have left them.
 
-**Test.** `test_file_overwritten_in_place_within_a_microsecond`, expected to fail.
+**Found by the new test,** which pauses at every byte: an old header whose first byte was overwritten has a new time, and the search after damage
+finds it. A proof must therefore be plausible and directly follow a record.
+
+**Rejected.** A checksum per block needs no times, but locates the writer only within a block, so a ring that never truncates would lose a block in
+each lap instead of a packet. A checksum per packet makes the ledger grow with the input.
+
+**Limit.** If the times overlap, and the writer neither reaches the old end nor truncates, the new packets are not sent. The run then reports at least one
+dropped packet and exits 1; before, it sent them and repeated old ones. One wrong future timestamp in the old capture has the same effect.
+
+**Cost.** 121 bytes per present file in the ledger, which has version 2 now. 0.2.0 misread the earlier fields under version 1, and refuses this one.
+
+**Tests.** `OverwrittenFileTest`, `test_file_overwritten_in_place_within_a_microsecond`,
+`test_ring_that_never_truncates_repeats_nothing_after_clock_steps`, `test_packets_with_the_old_times_are_sent_or_reported`,
+`SpoolTest.LedgerContinuesVersion1InVersion2`.

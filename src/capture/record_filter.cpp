@@ -6,9 +6,6 @@ namespace eagerpipe {
 namespace {
 
 constexpr size_t kHeaderBytes = CaptureFramer::kHeaderBytes;
-constexpr uint32_t kObsoletePacketBlock = 2;
-constexpr uint32_t kSimplePacketBlock = 3;
-constexpr uint32_t kPacketBlock = 6;
 
 /// Where the packet data of an incomplete pcapng block ends by its own length field, or 0 if it has none or that does
 /// not fit into `block_bytes`.
@@ -139,7 +136,10 @@ ByteView RecordFilter::take_records(size_t max_bytes, bool is_at_end) {
     }
     size += end_offset - offset;
     returned_offset_ = end_offset;
-    last_packet_offset_ = next_record_->is_packet ? offset : last_packet_offset_;
+    if (next_record_->is_packet) {
+      last_packet_offset_ = offset;
+      last_packet_end_ = end_offset;
+    }
   }
   return size == 0 ? ByteView() : get_bytes(returned_offset_ - size, returned_offset_);
 }

@@ -23,8 +23,9 @@ class RecordFilter {
   /// next get_space. With `is_at_end`, the file has no further byte now.
   ByteView take_records(size_t max_bytes, bool is_at_end);
 
-  /// Where the last packet that was returned starts in the file.
+  /// Where the last packet that was returned starts and ends in the file.
   uint64_t get_last_packet_offset() const { return last_packet_offset_; }
+  uint64_t get_last_packet_end() const { return last_packet_end_; }
   /// Damage precedes the records that were returned last.
   bool follows_damage() const { return follows_damage_; }
   /// Further input is useless: the file is no capture, or has only the zeros of a preallocation left.
@@ -68,6 +69,7 @@ class RecordFilter {
   uint64_t returned_offset_ = 0;
   uint64_t nonzero_end_offset_ = 0;
   uint64_t last_packet_offset_ = 0;
+  uint64_t last_packet_end_ = 0;
   /// has_wrong_block_length has found no block that ends at or before this offset.
   uint64_t searched_offset_ = 0;
   bool is_finished_ = false;

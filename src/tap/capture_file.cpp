@@ -17,8 +17,8 @@ constexpr size_t kMaxTrailerBytes = 9;
 constexpr size_t kMaxTrailerZeroCount = 3;
 /// Above a block of zstd.
 constexpr size_t kMaxFinalOutputBytes = 256U << 10;
-/// More consecutive packets from before a capture's first are not just out of order.
-constexpr size_t kMaxEarlyPacketCount = 1000;
+/// Within the data of the shortest IP packet with ports. They are equal if a capture repeats the old one's traffic.
+constexpr uint64_t kPrecedingBytes = 28;
 
 }  // namespace
 
@@ -34,46 +34,75 @@ CaptureFile::CaptureFile(const std::string& name, FileDescriptor descriptor, siz
       max_block_bytes_(max_block_bytes) {}
 
 void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
-  if (tail.key == 0 || tail.end_offset > size || content_.compute_tail_checksum(tail.end_offset) != tail.checksum) {
+  if (tail.key == 0) {
     return;
   }
-  const bool has_old_packets = content_.compute_tail_checksum(tail.header_end_offset) == tail.header_checksum;
-  // The file has grown beyond the old end, and the zeros of a pcapng block's trailing length.
-  if (!has_old_packets && tail.end_offset + sizeof(uint32_t) <= size) {
+  const bool has_old_data = content_.has_range(tail.packet_data);
+  const bool has_old_packet = has_old_data && content_.has_range(tail.packet_header);
+  if (!has_old_packet && (size != tail.file_bytes || !content_.has_range(tail.last_byte))) {
     return;
   }
   CaptureFile file(path_, FileDescriptor(::fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0)), read_bytes_, 1);
-  uint64_t last_new_offset = 0;
-  size_t early_count = 0;
-  for (ByteView record; early_count < kMaxEarlyPacketCount && file.fingerprint_.get_key() != tail.key &&
-                        !(record = file.peek_block(size)).empty();) {
+  old_tail_ = tail;
+  old_tail_.has_ambiguous_packets = false;
+  std::optional<uint64_t> last_new_offset;
+  for (ByteView record; !(record = file.peek_block(size)).empty();) {
     const uint64_t offset = file.fingerprint_.offset;
     const uint64_t packet_count = file.fingerprint_.packet_count;
+    // Where new bytes meet old ones, they can form a valid record of any time.
+    const bool is_plausible = !file.follows_damage_ && record.size() >= CaptureFramer::kHeaderBytes &&
+                              file.scanner_.get_framer().is_plausible(record.data());
     file.pass_bytes(record.size());
-    if (file.fingerprint_.packet_count > packet_count) {
-      const bool is_early = has_old_packets && file.scanner_.get_time_ns() < file.scanner_.get_first_time_ns();
-      early_count = is_early ? early_count + 1 : 0;
-      last_new_offset = is_early ? last_new_offset : offset;
+    if (file.fingerprint_.packet_count == packet_count) {
+      continue;
+    }
+    const uint64_t key = file.fingerprint_.get_key();
+    if (key == tail.key) {
+      return;
+    }
+    if (std::exchange(old_tail_.later_key, key) != key) {
+      old_tail_.times.extend(std::exchange(old_tail_.later_times, {}));
+    }
+    // A capture that no tap has read is not in `times`, but precedes this one.
+    const int64_t time_ns = file.scanner_.get_time_ns();
+    const bool is_earlier = time_ns < file.scanner_.get_first_time_ns();
+    const bool may_be_old = has_old_packet && (is_earlier || old_tail_.times.contains(time_ns));
+    if (!last_new_offset || (is_plausible && !may_be_old)) {
+      last_new_offset = offset;
+      old_tail_.later_times.extend({time_ns, time_ns});
+      old_tail_.has_ambiguous_packets = false;
+    } else {
+      old_tail_.has_ambiguous_packets |= !is_earlier;
     }
   }
-  // What is left of the old last packet is no record. A writer that has changed what the search had read is not
-  // finished either.
-  if (file.fingerprint_.get_key() != tail.key &&
-      (early_count > 0 || file.filter_.ends_inside_record() || file.is_overwritten())) {
-    new_capture_end_ = last_new_offset;
+  if (has_old_packet || file.is_overwritten()) {
+    new_capture_end_ = last_new_offset.value_or(0);
+    return;
   }
+  // The writer has reached the old last packet. Its rest is no record, or else the end of the new last one.
+  const bool is_aligned = file.filter_.get_last_packet_offset() == tail.packet_header.offset;
+  const bool has_old_rest = (file.filter_.ends_inside_record() && !file.filter_.ends_in_zeros()) ||
+                            (is_aligned && has_old_data && !content_.has_range(tail.preceding_data));
+  (has_old_rest ? new_capture_end_ : ambiguous_packet_offset_) = last_new_offset;
 }
 
 std::optional<FileTail> CaptureFile::compute_tail() const {
-  if (reader_.is_compressed() || fingerprint_.get_key() == 0 || new_capture_end_) {
+  if (new_capture_end_) {
+    return old_tail_;
+  }
+  if (reader_.is_compressed() || fingerprint_.get_key() == 0) {
     return std::nullopt;
   }
-  const uint64_t header_end_offset = filter_.get_last_packet_offset() + ContentReader::kTailChecksumBytes;
+  const uint64_t offset = filter_.get_last_packet_offset();
+  const uint64_t data_offset = std::min(offset + CaptureScanner::kPacketTimeEnd, filter_.get_last_packet_end());
   return FileTail{.key = fingerprint_.get_key(),
-                  .end_offset = written_end_,
-                  .checksum = content_.compute_tail_checksum(written_end_),
-                  .header_end_offset = header_end_offset,
-                  .header_checksum = content_.compute_tail_checksum(header_end_offset)};
+                  .file_bytes = size_limit_,
+                  .packet_header = content_.compute_checksum(offset, data_offset),
+                  .packet_data = content_.compute_checksum(data_offset, filter_.get_last_packet_end()),
+                  .preceding_data = content_.compute_checksum(offset - std::min(offset, kPrecedingBytes), offset),
+                  .last_byte = content_.compute_checksum(written_end_ - 1, written_end_),
+                  .times = scanner_.get_time_range(),
+                  .later_key = fingerprint_.get_key()};
 }
 
 size_t CaptureFile::read_raw(MutableByteView destination) {
@@ -122,7 +151,9 @@ ByteView CaptureFile::peek_block(uint64_t size) {
     }
     is_at_end = block_.empty() && !read_input();
   }
-  return block_.first(std::min<uint64_t>(block_.size(), new_capture_end_.value_or(UINT64_MAX) - fingerprint_.offset));
+  const uint64_t end_offset = fingerprint_.offset < ambiguous_packet_offset_ ? *ambiguous_packet_offset_
+                                                                             : new_capture_end_.value_or(UINT64_MAX);
+  return block_.first(std::min<uint64_t>(block_.size(), end_offset - fingerprint_.offset));
 }
 
 bool CaptureFile::read_input() {

@@ -8,6 +8,7 @@
 #include "capture/record_filter.h"
 #include "tap/capture_scanner.h"
 #include "tap/content_reader.h"
+#include "tap/file_tail.h"
 #include "tap/fingerprint.h"
 
 namespace eagerpipe {
@@ -20,8 +21,9 @@ class CaptureFile {
   CaptureFile(const CaptureFile&) = delete;
   CaptureFile& operator=(const CaptureFile&) = delete;
 
-  /// Before the first read. If the file's first `size` bytes still end in `tail`, but start with another capture, the
-  /// reader ends before the old capture's packets, and before the last new one, which may have old bytes.
+  /// Before the first read. A writer writes in order, so only a change proves that the bytes before it are written. If
+  /// the file's first `size` bytes start with another capture and still have `tail`, the reader therefore ends before
+  /// the last packet that the old captures cannot have. That packet's own end may be old bytes.
   void exclude_old_capture(const FileTail& tail, uint64_t size);
 
   /// Returns the next intact records without passing them. Returns none after the file's first `size` bytes, or once it
@@ -29,12 +31,16 @@ class CaptureFile {
   ByteView peek_block(uint64_t size);
   /// Damage was skipped just before that block.
   bool follows_damage() const { return follows_damage_; }
+  /// That block starts with the last packet, which ends like the old capture. No content tells whether it is complete.
+  bool may_have_old_bytes() const { return fingerprint_.offset == ambiguous_packet_offset_; }
   /// Passes the first `size` bytes of that block. `scan` must give them to the scanner, and return what that does.
   void pass_bytes(size_t size, const std::function<size_t(CaptureScanner& scanner, ByteView bytes)>& scan);
   void pass_bytes(size_t size);
 
   /// Of the valid records that were passed.
   const Fingerprint& get_fingerprint() const { return fingerprint_; }
+  /// As Fingerprint::get_key, but also of a first packet that is excluded.
+  uint64_t get_key() const { return new_capture_end_ ? old_tail_.later_key : fingerprint_.get_key(); }
   /// Reads the file to tell whether it no longer has the bytes that were read.
   bool check_overwritten() { return content_.check_overwritten(); }
   bool is_overwritten() const { return content_.is_overwritten(); }
@@ -52,7 +58,7 @@ class CaptureFile {
   bool is_truncated() const;
   /// A packet, or an unknown number of them, follows the valid records and cannot be read.
   bool has_unreadable_packet() const;
-  /// Nothing if the file is compressed, has no packet, or ends in an old capture.
+  /// That of the old capture, if the file ends in one. Otherwise nothing if the file is compressed or has no packet.
   std::optional<FileTail> compute_tail() const;
 
  private:
@@ -84,6 +90,9 @@ class CaptureFile {
   bool has_unwritten_frame_ = false;
   /// The fingerprint's offset at which exclude_old_capture ends the reader.
   std::optional<uint64_t> new_capture_end_;
+  std::optional<uint64_t> ambiguous_packet_offset_;
+  /// Valid with new_capture_end_.
+  FileTail old_tail_;
   std::string decompression_error_;
 };
 

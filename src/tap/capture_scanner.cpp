@@ -5,8 +5,6 @@ namespace {
 
 using InputState = CaptureReader::InputState;
 
-constexpr uint32_t kInterfaceBlockType = 1;
-
 }  // namespace
 
 size_t CaptureScanner::scan(ByteView chunk) {
@@ -27,13 +25,14 @@ size_t CaptureScanner::scan(ByteView chunk) {
 void CaptureScanner::scan_record(const CaptureReader::Item& item) {
   if (item.outcome == CaptureParser::Outcome::kPacket) [[likely]] {
     time_ns_ = item.packet.time_ns == CapturedPacket::kNoTime ? time_ns_ : item.packet.time_ns;
+    time_range_.extend({time_ns_, time_ns_});
     if (++packet_count_ == 1) {
       first_time_ns_ = time_ns_;
       first_packet_end_ = item.get_end_offset();
     }
   } else if (item.record.kind != CaptureFramer::Kind::kPcapngBlock) {
     headers_.assign(item.bytes.begin(), item.bytes.end());
-  } else if (reader_.get_framer().load<uint32_t>(item.bytes.data()) == kInterfaceBlockType) {
+  } else if (reader_.get_framer().load<uint32_t>(item.bytes.data()) == kInterfaceBlock) {
     append_bytes(headers_, item.bytes);
   }
 }

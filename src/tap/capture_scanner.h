@@ -1,14 +1,35 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "stages/reassembly/capture_reader.h"
 
 namespace eagerpipe {
 
+/// Includes both ends. It is initially empty.
+struct TimeRange {
+  int64_t min_ns = INT64_MAX;
+  int64_t max_ns = INT64_MIN;
+
+  bool contains(int64_t time_ns) const { return time_ns >= min_ns && time_ns <= max_ns; }
+  void extend(const TimeRange& other) {
+    min_ns = std::min(min_ns, other.min_ns);
+    max_ns = std::max(max_ns, other.max_ns);
+  }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(min_ns, max_ns);
+  }
+};
+
 /// Follows the chunks of one capture file, as a ChunkCutter cuts them, to learn what the tap must know about it.
 class CaptureScanner {
  public:
+  /// A packet's time ends within this many bytes of its record.
+  static constexpr size_t kPacketTimeEnd = 20;
+
   /// Returns the index in `chunk` at which its last whole record ends, or 0.
   size_t scan(ByteView chunk);
 
@@ -17,6 +38,7 @@ class CaptureScanner {
   /// After the last chunk: the only damage is that the input ends inside a record.
   bool is_truncated() const;
 
+  const CaptureFramer& get_framer() const { return reader_.get_framer(); }
   /// The current file header or section header, and its interface descriptions.
   const Bytes& get_headers() const { return headers_; }
   /// What a stream needs to continue the capture here: the headers, and then its cumulative drop counters.
@@ -24,6 +46,7 @@ class CaptureScanner {
   /// Of the latest and of the first packet; 0 before the first.
   int64_t get_time_ns() const { return time_ns_; }
   int64_t get_first_time_ns() const { return first_time_ns_; }
+  const TimeRange& get_time_range() const { return time_range_; }
   uint64_t get_packet_count() const { return packet_count_; }
   /// The offset after the first packet; 0 before it.
   uint64_t get_first_packet_end() const { return first_packet_end_; }
@@ -37,6 +60,7 @@ class CaptureScanner {
   Bytes headers_;
   int64_t time_ns_ = 0;
   int64_t first_time_ns_ = 0;
+  TimeRange time_range_;
   uint64_t packet_count_ = 0;
   uint64_t first_packet_end_ = 0;
   /// The first one.

@@ -75,10 +75,10 @@ std::optional<uint64_t> ContentReader::find_nonzero_end(uint64_t preferred_offse
   return nonzero_end;
 }
 
-uint32_t ContentReader::compute_tail_checksum(uint64_t end_offset) const {
-  Bytes bytes(std::min<uint64_t>(end_offset, kTailChecksumBytes));
-  bytes.resize(read_at(end_offset - bytes.size(), bytes));
-  return compute_crc32c(bytes);
+RangeChecksum ContentReader::compute_checksum(uint64_t offset, uint64_t end_offset) const {
+  Bytes bytes(std::min<uint64_t>(end_offset - offset, kWindowBytes));
+  bytes.resize(read_at(offset, bytes));
+  return {offset, static_cast<uint32_t>(bytes.size()), compute_crc32c(bytes)};
 }
 
 bool ContentReader::has_bytes(uint64_t offset, ByteView bytes) const {

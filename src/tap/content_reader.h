@@ -15,13 +15,26 @@ class FileReadError : public Error {
   explicit FileReadError(const std::string& message) : Error(ExitCode::kFailure, message) {}
 };
 
+/// The CRC-32C of a range of a file.
+struct RangeChecksum {
+  uint64_t offset = 0;
+  uint32_t size = 0;
+  uint32_t checksum = 0;
+
+  bool operator==(const RangeChecksum&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(offset, size, checksum);
+  }
+};
+
 /// Reads a regular file that another process may extend, truncate or overwrite at any time. It returns only bytes of
 /// the content that it started with. Methods throw FileReadError.
 class ContentReader {
  public:
   /// check_overwritten compares so many of the first and of the last bytes that were read.
   static constexpr size_t kWindowBytes = 4096;
-  static constexpr size_t kTailChecksumBytes = 32;
 
   /// Reads `descriptor`, which must outlive it, from its start. Messages call the file `name`.
   ContentReader(std::string name, const FileDescriptor& descriptor) : name_(std::move(name)), descriptor_(descriptor) {}
@@ -34,8 +47,11 @@ class ContentReader {
   /// Looks ahead. Returns the offset after some byte that is not 0, preferably near `preferred_offset`, or nothing if
   /// there are only zeros up to `max_offset`. A writer that writes in order has finished all before that byte.
   std::optional<uint64_t> find_nonzero_end(uint64_t preferred_offset, uint64_t max_offset) const;
-  /// The CRC-32C of the kTailChecksumBytes before `end_offset`, which may be anywhere in the file.
-  uint32_t compute_tail_checksum(uint64_t end_offset) const;
+  /// Covers at most kWindowBytes from `offset`, which may be anywhere in the file.
+  RangeChecksum compute_checksum(uint64_t offset, uint64_t end_offset) const;
+  bool has_range(const RangeChecksum& range) const {
+    return compute_checksum(range.offset, range.offset + range.size) == range;
+  }
   /// Reads the file to tell whether it no longer has the bytes that were read.
   bool check_overwritten();
   bool is_overwritten() const { return is_overwritten_; }

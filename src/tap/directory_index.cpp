@@ -341,7 +341,10 @@ std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_b
 
 void DirectoryIndex::record_content(File& file, const CaptureFile& reader) {
   const Fingerprint& content = reader.get_fingerprint();
-  if (have_different_content(get_record(file).seen, content)) {
+  // A capture whose packets were all excluded has no fingerprint to contradict.
+  const FileTail& tail = get_record(file).tail;
+  if (have_different_content(get_record(file).seen, content) ||
+      (tail.has_ambiguous_packets && reader.get_key() != 0 && reader.get_key() != tail.later_key)) {
     // `reader` has the new content, and stays valid.
     std::unique_ptr<CaptureFile> counter = file.counter.get() == &reader ? std::move(file.counter) : nullptr;
     std::unique_ptr<CaptureFile> sender = file.sender.get() == &reader ? std::move(file.sender) : nullptr;
@@ -380,8 +383,9 @@ bool DirectoryIndex::record_end(File& file, const CaptureFile& reader) {
 
 void DirectoryIndex::replace_record(File& file) {
   const FileRecord& record = get_record(file);
-  const uint64_t record_id =
-      ledger_.add_record({.name = record.name, .file_id = record.file_id, .is_seen = true, .tail = record.tail});
+  FileRecord next_record{.name = record.name, .file_id = record.file_id, .is_seen = true, .tail = record.tail};
+  next_record.tail.has_ambiguous_packets = false;
+  const uint64_t record_id = ledger_.add_record(std::move(next_record));
   retire_record(std::exchange(file.record_id, record_id));
   // With the old content's listed size, the new record would appear to have lost bytes.
   if (const FileDescriptor descriptor = open_descriptor(file); has_file_id(descriptor, directory_, record.file_id)) {
@@ -397,7 +401,10 @@ void DirectoryIndex::replace_record(File& file) {
 }
 
 void DirectoryIndex::retire_record(uint64_t record_id) {
-  ledger_.update_record(record_id, [](FileRecord& record) { record.state = State::kGone; });
+  ledger_.update_record(record_id, [](FileRecord& record) {
+    record.state = State::kGone;
+    record.is_seen &= !record.tail.has_ambiguous_packets;
+  });
   gone_listings_by_id_[record_id] = listing_number_;
   // A copy that was incomplete at its turn may now be the only file with the rest.
   for (const FileRecord* other : ledger_.find_records(ledger_.get_record(record_id).seen.get_key())) {
@@ -454,7 +461,8 @@ void DirectoryIndex::settle_records() {
       ++entry;
       continue;
     }
-    const uint64_t lost_count = has_named_successor(record) ? 0 : count_lost_packets(id, is_seen ? 0 : 1);
+    const bool has_successor = has_named_successor(record) || has_truncated_successor(record);
+    const uint64_t lost_count = has_successor ? 0 : count_lost_packets(id, is_seen ? 0 : 1);
     const std::string loss = fmt::format("{:?} was removed or overwritten before it was sent; {}{} packets are dropped",
                                          (directory_ / record.name).string(), is_seen ? "" : "at least ", lost_count);
     if (lost_count > 0) {
@@ -496,6 +504,11 @@ bool DirectoryIndex::has_named_successor(const FileRecord& record) const {
            return name == record.name ? entry.first != record.file_id
                                       : is_renumbered || name.starts_with(record.name + '.');
          });
+}
+
+bool DirectoryIndex::has_truncated_successor(const FileRecord& record) const {
+  return record.seen.get_key() == 0 && record.tail.later_key != record.tail.key &&
+         std::ranges::count(ledger_.find_records(record.tail.later_key), State::kPresent, &FileRecord::state) > 0;
 }
 
 uint64_t DirectoryIndex::count_lost_packets(uint64_t record_id, uint64_t unseen_count) {

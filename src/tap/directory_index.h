@@ -120,6 +120,8 @@ class DirectoryIndex {
   bool has_unreadable_successor(const FileRecord& record) const;
   /// Without a whole packet, only a name can tell that `record`'s file was compressed or replaced by a copy.
   bool has_named_successor(const FileRecord& record) const;
+  /// `record` has no packet because an old capture followed its first, and a file now starts with that packet.
+  bool has_truncated_successor(const FileRecord& record) const;
   /// Counts the record's packets that no compatible record has sent or counted, and `unseen_count` more.
   uint64_t count_lost_packets(uint64_t record_id, uint64_t unseen_count);
   /// With `may_grow`, an incomplete last record is not counted.

@@ -264,6 +264,10 @@ class DirectoryReader {
       if (sender.follows_damage()) {
         count_skipped_damage(file);
       }
+      // If the writer still changes this packet, the file continues from this prefix instead of from its start.
+      if (const Fingerprint& prefix = sender.get_fingerprint(); sender.may_have_old_bytes() && prefix.get_key() != 0) {
+        ledger_.add_record({.state = FileRecord::State::kSettled, .seen = prefix, .sent = prefix});
+      }
       sender.pass_bytes(block.size(), [this](CaptureScanner& scanner, ByteView bytes) {
         return writer_.write_records(scanner, bytes);
       });

@@ -1,5 +1,5 @@
 // A commit is its payload's size and CRC-32C, and the payload: a version, the Header, and for each changed id its
-// record or none.
+// record or none. A record that is not settled is followed by its FileTail.
 #include "tap/file_ledger.h"
 
 #include <cerrno>
@@ -20,9 +20,9 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kFileName = "files";
 constexpr std::string_view kReleasedTimeFileName = "cursor-time";
-constexpr uint32_t kFormatVersion = 1;
-/// Set in the stored id of a record that a FileTail follows. Version 0.2.0 has none.
-constexpr uint64_t kTailFlag = uint64_t{1} << 63;
+constexpr uint32_t kFormatVersion = 2;
+/// That of version 0.2.0, which refuses any other. It has no FileTail.
+constexpr uint32_t kReleasedFormatVersion = 1;
 constexpr size_t kCommitHeaderBytes = 2 * sizeof(uint32_t);
 constexpr uint64_t kMinCompactionBytes = 256U << 10;
 
@@ -37,6 +37,10 @@ std::optional<ByteView> parse_commit(ByteView bytes) {
   bytes = bytes.subspan(kCommitHeaderBytes);
   const bool is_intact = size > 0 && size <= bytes.size() && compute_crc32c(bytes.first(size)) == crc;
   return is_intact ? std::optional(bytes.first(size)) : std::nullopt;
+}
+
+bool has_tail(const std::optional<FileRecord>& record) {
+  return record && record->state != FileRecord::State::kSettled;
 }
 
 }  // namespace
@@ -71,11 +75,12 @@ void FileLedger::load() {
     compacted_bytes_ = compacted_bytes_ == 0 ? file_bytes_ : compacted_bytes_;
   }
   // A crash leaves only the last commit incomplete. Spool detects damage to that one.
-  const Bytes version = encode(kFormatVersion);
-  for (size_t index = file_bytes_ + kCommitHeaderBytes;
-       (index = content.find(to_text(version), index + 1)) != std::string::npos;) {
-    if (parse_commit(to_bytes(content).subspan(index - kCommitHeaderBytes))) {
-      throw_ledger_damage(path_.parent_path());
+  for (const Bytes& version : {encode(kFormatVersion), encode(kReleasedFormatVersion)}) {
+    for (size_t index = file_bytes_ + kCommitHeaderBytes;
+         (index = content.find(to_text(version), index + 1)) != std::string::npos;) {
+      if (parse_commit(to_bytes(content).subspan(index - kCommitHeaderBytes))) {
+        throw_ledger_damage(path_.parent_path());
+      }
     }
   }
   // The last commit may be in the page cache only, and its fragments are about to be sent.
@@ -86,7 +91,7 @@ void FileLedger::apply_commit(ByteView payload) {
   ByteReader reader(payload);
   uint32_t version = 0;
   reader(version);
-  if (version != kFormatVersion) {
+  if (version != kFormatVersion && version != kReleasedFormatVersion) {
     throw Error(ExitCode::kFailure, fmt::format("{} has the unknown version {}", path_.string(), version));
   }
   reader(header_.writer_state, header_.input_directory, header_.released_cursor);
@@ -94,10 +99,9 @@ void FileLedger::apply_commit(ByteView payload) {
     uint64_t id = 0;
     std::optional<FileRecord> record;
     reader(id, record);
-    if ((id & kTailFlag) != 0 && record) {
+    if (version != kReleasedFormatVersion && has_tail(record)) {
       reader(record->tail);
     }
-    id &= ~kTailFlag;
     if (records_.contains(id)) {
       extract_record(id);
     }
@@ -115,10 +119,9 @@ Bytes FileLedger::encode_commit(const std::set<uint64_t>& ids) const {
   for (const uint64_t id : ids) {
     const auto entry = records_.find(id);
     const auto record = entry == records_.end() ? std::nullopt : std::optional(entry->second);
-    if (record && record->state == FileRecord::State::kPresent && record->tail.key != 0) {
-      writer(id | kTailFlag, record, record->tail);
-    } else {
-      writer(id, record);
+    writer(id, record);
+    if (has_tail(record)) {
+      writer(record->tail);
     }
   }
   Bytes commit = encode(static_cast<uint32_t>(payload.size()), compute_crc32c(payload));

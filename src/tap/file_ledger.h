@@ -6,6 +6,7 @@
 #include <set>
 
 #include "tap/directory_listing.h"
+#include "tap/file_tail.h"
 #include "tap/fingerprint.h"
 #include "tap/released_spool.h"
 #include "tap/spool_writer.h"

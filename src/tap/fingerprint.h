@@ -35,22 +35,4 @@ struct Fingerprint {
   }
 };
 
-/// The end of an uncompressed capture. A file that still has it after another first packet is being overwritten in
-/// place.
-struct FileTail {
-  /// The capture's Fingerprint::get_key, or 0 if there is no tail.
-  uint64_t key = 0;
-  /// Of the last few bytes, which another capture may have too.
-  uint64_t end_offset = 0;
-  uint32_t checksum = 0;
-  /// Of the start of the last packet's record, whose time identifies the capture.
-  uint64_t header_end_offset = 0;
-  uint32_t header_checksum = 0;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(key, end_offset, checksum, header_end_offset, header_checksum);
-  }
-};
-
 }  // namespace eagerpipe

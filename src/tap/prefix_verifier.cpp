@@ -7,9 +7,6 @@
 namespace eagerpipe {
 namespace {
 
-/// A record's timestamp ends within this many bytes.
-constexpr size_t kPacketTimeEnd = 20;
-
 /// Returns whether `hint` is of the input that ends at `position`, and leaves only accepted bytes in its head.
 bool validate_hint(GenerationHint& hint, const StreamPosition& position) {
   if (have_equal_heads(extend_stream_checksum(0, 0, hint.head), position.stream_checksum)) {
@@ -166,7 +163,7 @@ void PrefixVerifier::remove_contradicted_candidates(const InputChunk& fragment) 
   const uint64_t first_packet_end = fragment.find_first_packet_end();
   if (first_packet_end > 0) {
     const CaptureRecordPrefix metadata = scan_record_prefix(fragment, first_packet_end - 1 - fragment.start.offset);
-    has_packet_in_head_ = fragment.start.offset + metadata.size + kPacketTimeEnd <= kStreamHeadBytes;
+    has_packet_in_head_ = fragment.start.offset + metadata.size + CaptureScanner::kPacketTimeEnd <= kStreamHeadBytes;
     has_compared_first_packet_ = true;
     preamble_bytes_ = metadata.preamble.size();
   }

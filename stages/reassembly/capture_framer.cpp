@@ -5,7 +5,6 @@
 namespace eagerpipe {
 namespace {
 
-constexpr uint32_t kSectionBlockType = 0x0a0d0d0a;
 constexpr uint32_t kByteOrderMagic = 0x1a2b3c4d;
 constexpr uint32_t kMinSectionBlockBytes = 28;
 
@@ -36,7 +35,7 @@ CaptureFramer CaptureFramer::parse_file_header(const uint8_t* prefix) {
   for (const bool is_big_endian : {false, true}) {
     file.is_big_endian_ = is_big_endian;
     const auto magic = file.load<uint32_t>(prefix);
-    if (magic == kSectionBlockType && file.load<uint32_t>(prefix + 8) == kByteOrderMagic) {
+    if (magic == kSectionBlock && file.load<uint32_t>(prefix + 8) == kByteOrderMagic) {
       file.format_ = CaptureFormat::kPcapng;
     } else if (file.load<uint16_t>(prefix + 4) == 2) {
       file.format_ = get_pcap_format(magic);
@@ -67,14 +66,14 @@ CaptureFramer::Record CaptureFramer::measure_other(const uint8_t* prefix) const 
 }
 
 bool CaptureFramer::has_magic_number(const uint8_t* prefix) {
-  return load_native<uint32_t>(prefix) == kSectionBlockType ||
+  return load_native<uint32_t>(prefix) == kSectionBlock ||
          get_pcap_format(load_native<uint32_t>(prefix)) != CaptureFormat::kUnknown ||
          get_pcap_format(load_big_endian<uint32_t>(prefix)) != CaptureFormat::kUnknown;
 }
 
 bool CaptureFramer::is_plausible_block(const uint8_t* header) const {
   const auto size = load<uint32_t>(header + 4);
-  return load<uint32_t>(header) - 1 < kPacketBlockType && size >= kPrefixBytes && size <= kMaxPlausibleBytes &&
+  return load<uint32_t>(header) - 1 < kPacketBlock && size >= kPrefixBytes && size <= kMaxPlausibleBytes &&
          size % 4 == 0;
 }
 

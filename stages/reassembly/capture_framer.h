@@ -14,6 +14,15 @@ inline constexpr uint32_t kMaxCaptureRecordBytes = 16U << 20;
 /// kPcapModified has 8 more bytes in each record header; some routers write it.
 enum class CaptureFormat : uint8_t { kUnknown, kPcapng, kPcapMicroseconds, kPcapNanoseconds, kPcapModified };
 
+enum PcapngBlockType : uint32_t {
+  kInterfaceBlock = 1,
+  kObsoletePacketBlock = 2,
+  kSimplePacketBlock = 3,
+  kStatisticsBlock = 5,
+  kPacketBlock = 6,
+  kSectionBlock = 0x0a0d0d0a
+};
+
 /// Finds the record boundaries of pcap and pcapng files, which may be concatenated in any order.
 class CaptureFramer {
  public:
@@ -86,7 +95,7 @@ class CaptureFramer {
 
   /// Whether `header` is what usually follows a packet with the timestamp `seconds`, which pcapng ignores.
   bool is_likely_successor(const uint8_t* header, uint32_t seconds) const {
-    return (is_pcap() ? has_time_near(header, seconds) : load<uint32_t>(header) == kPacketBlockType) &&
+    return (is_pcap() ? has_time_near(header, seconds) : load<uint32_t>(header) == kPacketBlock) &&
            is_plausible(header);
   }
 
@@ -116,7 +125,6 @@ class CaptureFramer {
   }
 
  private:
-  static constexpr uint32_t kPacketBlockType = 6;
   /// Some writers count a link-layer header only in the captured length.
   static constexpr uint64_t kMaxExcessBytes = 256;
 

@@ -9,13 +9,6 @@ namespace {
 
 __extension__ using Int128 = __int128;
 
-enum BlockType : uint32_t {
-  kInterfaceBlock = 1,
-  kObsoletePacketBlock = 2,
-  kSimplePacketBlock = 3,
-  kStatisticsBlock = 5,
-  kPacketBlock = 6
-};
 enum OptionCode : uint16_t {
   kEndOfOptions = 0,
   kPacketDropsOption = 4,

@@ -21,7 +21,9 @@ from numbered_packets import (
 )
 from stream_results import SMALL_CLUSTER
 from test_tap_connections import open_connection, start_listener
+from test_tap_directory import pause_within_last_packet
 from test_tap_identity import write_capture
+from test_tap_incomplete_generations import recover_from_loss_of_ingress, send_and_expire_directory
 from test_tap_recovery import start_tap, write_input
 
 
@@ -114,26 +116,14 @@ def test_replay_beside_a_live_connection_splits_no_flow(cluster: Cluster) -> Non
     assert len(cluster.read_results(1, "--event-type", "flow")) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only earlier packet times mark the old capture's rest")
-def test_file_overwritten_in_place_within_a_microsecond(cluster: Cluster, directory: Path) -> None:
-    path, old_names, names = directory / "ring0", make_names("old", 200), make_names("new", 200)
-    path.write_bytes(build_capture(old_names))
-    cluster.run("send", directory)
-    for count in (100, 200):
-        with path.open("r+b") as file:
-            file.write(build_capture(names[:count]))
-        cluster.run("send", directory, check=False)
-    assert sorted(read_delivery(cluster).counts.elements()) == sorted(old_names + names)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a whole file can have the same bytes")
+def test_in_place_writer_pauses_within_the_last_packet(cluster: Cluster, directory: Path) -> None:
+    names = pause_within_last_packet(cluster, directory)
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new header and the old payload form a whole record")
-def test_in_place_writer_pauses_after_the_last_header(cluster: Cluster, directory: Path) -> None:
-    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 10)
-    path.write_bytes(build_capture(old_names))
-    cluster.run("send", directory)
-    content = PCAP_HEADER + b"".join(build_record(name, 1_700_000_060) for name in names)
-    for size in (len(content) - len(build_record(names[-1])) + 16, len(content)):
-        with path.open("r+b") as file:
-            file.write(content[:size])
-        cluster.run("send", directory, check=False)
-    assert sorted(read_delivery(cluster).counts.elements()) == sorted(old_names + names)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a generation that the recovery has lost looks the same")
+def test_unnoticed_expiry_before_a_recovery_is_no_loss(start_cluster: Callable[..., Cluster], directory: Path) -> None:
+    cluster = send_and_expire_directory(start_cluster, directory)
+    recover_from_loss_of_ingress(cluster)
+    assert cluster.run("send", directory, check=False).returncode == 0

@@ -310,6 +310,88 @@ def test_file_whose_last_packets_are_out_of_order_is_overwritten_in_place(cluste
     check_delivery(cluster, old_names + names)
 
 
+def test_file_overwritten_in_place_within_a_microsecond(cluster: Cluster, directory: Path) -> None:
+    path, old_names, names = directory / "ring0", make_names("old", 200), make_names("new", 200)
+    path.write_bytes(build_capture(old_names))
+    cluster.run("send", directory)
+    for count in (100, 200):
+        with path.open("r+b") as file:
+            file.write(build_capture(names[:count]))
+        cluster.run("send", directory, check=False)
+    assert sorted(read_delivery(cluster).counts.elements()) == sorted(old_names + names)
+
+
+def test_in_place_writer_pauses_after_the_last_header(cluster: Cluster, directory: Path) -> None:
+    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 10)
+    path.write_bytes(build_capture(old_names))
+    cluster.run("send", directory)
+    content = PCAP_HEADER + b"".join(build_record(name, 1_700_000_060) for name in names)
+    for size in (len(content) - len(build_record(names[-1])) + 16, len(content)):
+        with path.open("r+b") as file:
+            file.write(content[:size])
+        cluster.run("send", directory, check=False)
+    assert sorted(read_delivery(cluster).counts.elements()) == sorted(old_names + names)
+
+
+def overwrite_in_place(path: Path, content: bytes) -> None:
+    with path.open("r+b") as file:
+        file.write(content)
+
+
+def pause_within_last_packet(cluster: Cluster, directory: Path) -> list[str]:
+    """Returns the names of both captures. At the pause, the last packet has the name "ned-9"."""
+    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 10)
+    path.write_bytes(build_capture(old_names))
+    cluster.run("send", directory)
+    content = build_padded_capture(names, [1_700_000_060] * 10, b"")
+    for size in (content.index(b"w-9"), len(content)):
+        overwrite_in_place(path, content[:size])
+        cluster.run("send", directory)
+    return old_names + names
+
+
+def test_completed_last_packet_repeats_no_earlier_one(cluster: Cluster, directory: Path) -> None:
+    names = pause_within_last_packet(cluster, directory)
+    counts = read_delivery(cluster).counts
+    assert [counts[name] for name in names] == [1] * len(names)
+
+
+def test_truncated_file_with_the_same_traffic_is_sent_whole(cluster: Cluster, directory: Path) -> None:
+    names = make_names("query", 10)
+    for time_s in (1_700_000_000, 1_700_000_060):
+        (directory / "ring0").write_bytes(build_padded_capture(names, [time_s] * 10, b""))
+        cluster.run("send", directory)
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 2)
+
+
+def test_ring_that_never_truncates_repeats_nothing_after_clock_steps(cluster: Cluster, directory: Path) -> None:
+    path, sent_names = directory / "ring0", []
+    path.touch()
+    for lap, (packet_count, time_s) in enumerate([(10, 5000), (8, 9000), (6, 1000), (4, 9060), (10, 9120)]):
+        names = make_names(f"lap{lap}", packet_count)
+        overwrite_in_place(path, build_padded_capture(names, [1_700_000_000 + time_s] * packet_count, b""))
+        cluster.run("send", directory, check=packet_count == 10)
+        sent_names += names if packet_count == 10 else names[:-1]
+    check_delivery(cluster, sent_names, dropped_count=3)
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_packets_with_the_old_times_are_sent_or_reported(cluster: Cluster, directory: Path, is_truncated: bool) -> None:
+    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 5)
+    path.write_bytes(build_capture(old_names))
+    cluster.run("send", directory)
+    overwrite_in_place(path, build_capture(names))
+    assert cluster.run("send", directory, check=False).returncode == ExitCode.BAD_INPUT
+    if is_truncated:
+        os.truncate(path, len(build_capture(names)))
+    else:
+        names = make_names("next", 10)
+        overwrite_in_place(path, build_capture(names))
+    result = cluster.run("send", directory, check=is_truncated)
+    assert is_truncated or (result.returncode, "at least 1 packets" in result.stderr) == (1, True)
+    check_delivery(cluster, old_names + names, dropped_count=0 if is_truncated else 1)
+
+
 def test_wrong_block_length_costs_only_its_own_packet(cluster: Cluster, directory: Path) -> None:
     names = make_names("query", 100)
     blocks = [bytearray(build_record(name, is_pcapng=True)) for name in names]

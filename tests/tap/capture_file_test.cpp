@@ -137,6 +137,66 @@ TEST_P(PcapFileTest, OnlyAWholePayloadOfZerosIsNoPreallocation) {
   }
 }
 
+class OverwrittenFileTest : public CaptureFileTest {
+ protected:
+  /// The packets are 1 us apart, and have random data of 40 to `max_bytes`.
+  std::string build_lap(uint32_t first_time_us, uint32_t max_bytes) {
+    const bool is_pcapng = GetParam() == Format::kPcapng;
+    std::string lap = capture.substr(0, is_pcapng ? 48 : 24);
+    for (uint32_t time_us = first_time_us; time_us < first_time_us + 8; ++time_us) {
+      const uint32_t size = 40 + random() % (max_bytes - 39) / 4 * 4;
+      std::string packet(size, 0);
+      std::ranges::generate(packet, [&] { return static_cast<char>(1 + random() % 255); });
+      lap += is_pcapng ? encode_text(6U, size + 32, 0U, 1U, time_us, size, size) + packet + encode_text(size + 32)
+                       : encode_text(1'700'000'000U, time_us, size, size) + packet;
+    }
+    return lap;
+  }
+
+  FileTail write_old_lap(const std::string& lap) const {
+    std::ofstream(path) << lap;
+    const auto file = open_file();
+    read_records(*file, lap.size());
+    return file->compute_tail().value();
+  }
+
+  /// Returns the records before any that the reader calls ambiguous.
+  std::string read_after_pause(const FileTail& tail, const std::string& written) const {
+    std::fstream(path, std::ios::in | std::ios::out) << written;
+    const size_t size = std::filesystem::file_size(path);
+    const auto file = open_file();
+    file->exclude_old_capture(tail, size);
+    std::string records;
+    for (ByteView block; !(block = file->peek_block(size)).empty() && !file->may_have_old_bytes();) {
+      records += to_text(block);
+      file->pass_bytes(block.size());
+    }
+    return records;
+  }
+
+  std::minstd_rand random;
+};
+
+INSTANTIATE_TEST_SUITE_P(Formats, OverwrittenFileTest, testing::Values(Format::kPcap, Format::kPcapng));
+
+TEST_P(OverwrittenFileTest, NoOldByteIsReadAtAnyPauseOrClockStep) {
+  constexpr size_t kMaxRecordBytes = 80 + 32;
+  for (const uint32_t max_bytes : {40, 80}) {
+    for (const uint32_t first_time_us : {10, 96, 103, 107, 200}) {
+      const FileTail tail = write_old_lap(build_lap(100, max_bytes));
+      const std::string lap = build_lap(first_time_us, max_bytes);
+      // The first packet's time has changed within 68 bytes.
+      for (size_t size = 68; size <= lap.size(); ++size) {
+        SCOPED_TRACE(testing::Message() << max_bytes << ", " << first_time_us << " us, " << size << " bytes");
+        const std::string records = read_after_pause(tail, lap.substr(0, size));
+        ASSERT_TRUE(lap.starts_with(records));
+        const bool has_old_times = first_time_us == 96 || first_time_us == 103;
+        ASSERT_TRUE(has_old_times || records.size() + 2 * kMaxRecordBytes >= size);
+      }
+    }
+  }
+}
+
 class GzipFileTest : public CaptureFileTest {};
 
 INSTANTIATE_TEST_SUITE_P(Formats, GzipFileTest, testing::Values(Format::kGzip));

@@ -4,10 +4,12 @@
 #include <random>
 #include <thread>
 
+#include <cereal/types/optional.hpp>
 #include <gmock/gmock.h>
 
 #include "base/files.h"
 #include "base/hash.h"
+#include "eagerpipe/serialization.h"
 #include "tap/file_ledger.h"
 #include "tests/base/temporary_directory.h"
 
@@ -199,6 +201,22 @@ TEST_F(SpoolTest, LedgerDropsAnIncompleteCommitWhole) {
   const FileLedger ledger(directory);
   EXPECT_EQ(ledger.get_records().size(), 1);
   EXPECT_EQ(ledger.get_writer_state().end.position.index, 1);
+}
+
+TEST_F(SpoolTest, LedgerContinuesVersion1InVersion2) {
+  const Bytes payload = encode(1U, SpoolWriter::State{}, std::string("captures"), std::optional<FileCursor>(),
+                               uint64_t{1}, std::optional(FileRecord{.name = "released"}));
+  Bytes commit = encode(static_cast<uint32_t>(payload.size()), compute_crc32c(payload));
+  append_bytes(commit, payload);
+  write_private_file(directory / "files", to_text(commit));
+  FileLedger ledger(directory);
+  ledger.add_record({.name = "current", .tail = {.key = 7}});
+  ledger.commit({});
+  // Version 0.2.0 refuses a commit of any version but 1.
+  EXPECT_EQ(read_file(directory / "files").substr(commit.size() + 8, 4), to_text(encode(2U)));
+  const FileLedger reloaded(directory);
+  EXPECT_EQ(reloaded.get_record(1).name, "released");
+  EXPECT_EQ(reloaded.get_record(2).tail.key, 7);
 }
 
 TEST_F(SpoolTest, LedgerStaysBounded) {
