@@ -64,25 +64,33 @@ void list_streams(const StreamOptions& options) {
   listing.require_complete();
 }
 
+/// An open generation has no successor, whatever an older tombstone says.
+json fetch_latest_generation(const StreamOptions& options, const AdminClient& client) {
+  const std::string tenant = get_tenant(options, client);
+  const std::vector<json> generations =
+      call_ingress_primary(client, "streams", {{"tenant", tenant}, {"name", options.name}}).body;
+  if (generations.empty()) {
+    report_unknown_stream(tenant, options.name);
+  }
+  return std::ranges::max(generations, {}, [](const json& stream) {
+    return std::pair(stream["state"] == "open", stream["generation"].get<uint32_t>());
+  });
+}
+
 void describe_stream(const StreamOptions& options) {
   const AdminClient client(load_client_config(options.cluster));
-  std::vector<json> generations =
-      call_ingress_primary(client, "streams", {{"tenant", get_tenant(options, client)}, {"name", options.name}}).body;
-  std::ranges::sort(generations, {}, [](const json& stream) { return stream["generation"].get<uint32_t>(); });
-  name_route_nodes(client, generations);
-  if (generations.empty()) {
-    report_unknown_stream(get_tenant(options, client), options.name);
-  }
-  fmt::print("{}\n", generations.back().dump(2, ' ', true));
+  std::vector<json> streams(1, fetch_latest_generation(options, client));
+  name_route_nodes(client, streams);
+  fmt::print("{}\n", streams.front().dump(2, ' ', true));
 }
 
 /// Returns the answer of the shard that has the stream.
 json send_stream_request(const StreamOptions& options, const std::string& request) {
   const AdminClient client(load_client_config(options.cluster));
   json arguments = {{"tenant", get_tenant(options, client)}, {"name", options.name}};
-  if (options.generation) {
-    arguments["generation"] = *options.generation;
-  }
+  // A repetition of the request must not apply to the generation that the stream's tap opens next.
+  arguments["generation"] =
+      options.generation ? json(*options.generation) : fetch_latest_generation(options, client)["generation"];
   json answer = commit_ingress_request(client, request, arguments);
   if (!answer["is_found"]) {
     report_unknown_stream(arguments["tenant"], options.name);

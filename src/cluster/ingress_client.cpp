@@ -102,15 +102,11 @@ IngressAnswer call_ingress_primary(const AdminClient& client, const std::string&
   return {answers.front().admin_url, std::move(answers.front().body["answer"])};
 }
 
-json commit_ingress_request(const AdminClient& client, const std::string& request, json arguments) {
+json commit_ingress_request(const AdminClient& client, const std::string& request, const json& arguments) {
   json first_answer;
   const auto is_committed = [&] {
     const json answer = call_ingress_primary(client, request, arguments).body;
     first_answer = first_answer.is_null() ? answer : first_answer;
-    // A repetition must not apply to the generation that the stream's tap opens next.
-    if (answer.contains("generation")) {
-      arguments["generation"] = answer["generation"];
-    }
     return answer.value("is_committed", true);
   };
   std::string cause = "the request is not committed";

@@ -34,6 +34,7 @@ IngressAnswer call_ingress_primary(const AdminClient& client, const std::string&
                                    const nlohmann::json& arguments);
 
 /// The same for a request that changes the stream, which it repeats until that is committed. Returns the first answer.
-nlohmann::json commit_ingress_request(const AdminClient& client, const std::string& request, nlohmann::json arguments);
+nlohmann::json commit_ingress_request(const AdminClient& client, const std::string& request,
+                                      const nlohmann::json& arguments);
 
 }  // namespace eagerpipe

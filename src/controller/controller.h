@@ -84,6 +84,8 @@ class Controller : private MapStoreHandler {
   struct RequiredMap {
     uint64_t version = 0;
     uint64_t ballot = 0;
+    /// It has a new consumer. A sink primary with an older map deletes the results that only this one has not read.
+    bool is_needed_by_sink = false;
   };
 
   struct PendingReply {

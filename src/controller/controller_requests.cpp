@@ -113,6 +113,7 @@ void Controller::execute_request(std::string_view name, const nlohmann::json& ar
     edit_version_ = draft_.version;
     saved_map = {edit_version_, term_ballot_};
   }
+  saved_map.is_needed_by_sink = name == "create_consumer";
   queue_reply(std::move(body), saved_map, reply);
   store_draft();
 }
@@ -293,12 +294,14 @@ std::vector<std::string> Controller::list_problems() const {
 
 void Controller::send_replies() {
   for (PendingReply& pending : std::exchange(pending_replies_, {})) {
-    const auto [version, ballot] = pending.saved_map;
+    const auto [version, ballot, is_needed_by_sink] = pending.saved_map;
     if (pending.map_version > stored_map_->version) {
       // A write ends in on_stored or on_deposed, however long a large map takes.
       pending.deadline = membership_.get_time() + kReplyTimeout;
       pending_replies_.push_back(std::move(pending));
-    } else if (version == 0 || has_write_quorum(*stored_map_, membership_, version, ballot)) {
+    } else if (version == 0 ||
+               (has_write_quorum(*stored_map_, membership_, version, ballot) &&
+                (!is_needed_by_sink || have_sink_primaries_applied(*stored_map_, membership_, version)))) {
       pending.reply({.body = std::move(pending.body)});
     } else if (membership_.get_time() >= pending.deadline) {
       pending.reply(

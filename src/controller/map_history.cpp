@@ -106,4 +106,16 @@ bool has_write_quorum(const ClusterMap& stored_map, const Membership& membership
   return 2 * saved_count > holders.size();
 }
 
+bool have_sink_primaries_applied(const ClusterMap& stored_map, const Membership& membership, uint64_t min_version) {
+  return std::ranges::all_of(stored_map.sink_partitions, [&](const PartitionInfo& partition) {
+    if (partition.state != PartitionState::kActive) {
+      return true;
+    }
+    const NodeInfo& primary = stored_map.nodes[partition.holders.front().shard.node];
+    const Membership::Member* member = membership.find_member(primary);
+    const uint64_t version = member != nullptr ? member->heartbeat.map_version : 0;
+    return version >= min_version && version <= stored_map.version;
+  });
+}
+
 }  // namespace eagerpipe

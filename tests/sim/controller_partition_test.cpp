@@ -49,6 +49,30 @@ INSTANTIATE_TEST_SUITE_P(Roles, ControllerPartitionTest,
                                          std::vector<std::string>{"sink-0", "sink-1"},
                                          std::vector<std::string>{"stage0-0"}));
 
+using SinkPartitionTest = ControllerPartitionTest;
+
+// With its old map, that primary would delete results that only the new consumer has not read.
+TEST_F(SinkPartitionTest, ConsumerIsNotCreatedWhileAPrimaryLacksIt) {
+  start_cluster();
+  simulation_.run_for(5s);
+  const std::string primary = get_holder(kSinkRole, 0).get_name();
+  for (const char* controller : {"controller-0", "controller-1"}) {
+    simulation_.get_fabric().set_partitioned(controller, primary, true);
+  }
+  ASSERT_EQ(execute_request("create_consumer", {{"name", "second"}}).status, ExitCode::kSuccess);
+  EXPECT_NE(get_holder(kSinkRole, 0).get_name(), primary);
+}
+
+TEST_F(SinkPartitionTest, ConsumerIsCreatedWhileAPartitionIsUnavailable) {
+  schedule_.roles.back().node_count = 5;
+  schedule_.partition_count = 5;
+  start_cluster();
+  simulation_.run_for(5s);
+  get_holder(kSinkRole, 0).stop(false);
+  get_holder(kSinkRole, 1).stop(false);
+  EXPECT_EQ(execute_request("create_consumer", {{"name", "second"}}).status, ExitCode::kSuccess);
+}
+
 using StandbyPartitionTest = ControllerPartitionTest;
 
 TEST_F(StandbyPartitionTest, StandbyThatHearsNoNodeDoesNotTakeOrKeepTheLead) {

@@ -1,9 +1,13 @@
 """The commands about streams report only what is committed, and no loss of ingress is hidden or reuses a line key."""
 
 import json
+import re
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import eagerpipe
-from conftest import Cluster, ExitCode, wait_until
+import pytest
+from conftest import Cluster, ExitCode, run_eagerpipe, wait_until
 from numbered_packets import build_capture
 
 CONFIG = "cluster.partition_count = 4\n[nodes]\ncount = 1\nport_rates_mbit_s = [0]\ningress.count = 2\nsink.count = 2\n"
@@ -31,6 +35,49 @@ def test_close_does_not_succeed_without_its_commit(start_cluster):
         cluster.request(node["name"], "/faults/peers", {"blocked_nodes": []})
     wait_until(lambda: cluster.run("stream", "close", "site", check=False).returncode == 0, "the stream is closed")
     assert "flow" in {event["event_type"] for event in cluster.read_results(1)}
+
+
+@pytest.mark.parametrize("command", ["abort", "close"])
+def test_request_whose_answer_is_lost_spares_the_next_generation(start_cluster, tmp_path, command):
+    cluster = start_cluster(CONFIG)
+    send_query(cluster, "first")
+    lost_answers = []
+
+    class IngressProxy(BaseHTTPRequestHandler):
+        """Stands for all ingress nodes. The tap opens its next generation instead of the first change's answer."""
+
+        def send_json(self, body: object) -> None:
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+        def do_GET(self) -> None:
+            summary = cluster.request("controller-0", self.path)
+            self.send_json(summary | {"nodes": [{"role": "ingress", "state": "up", "admin_url": url}]})
+
+        def do_POST(self) -> None:
+            body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            answers = [cluster.request(node["name"], self.path, body)[0] for node in cluster.get_nodes("ingress")]
+            if lost_answers or self.path != f"/shards/{command}_stream":
+                self.send_json(answers)
+                return
+            lost_answers.append(answers)
+            wait_until(lambda: describe_stream(cluster)["state"] == "finished", "generation 0 has finished")
+            with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "site") as tap:
+                tap.open_next_generation()
+                tap.send_chunk(build_capture(["second"]))
+
+    with HTTPServer(("127.0.0.1", 0), IngressProxy) as server:
+        url = f"http://127.0.0.1:{server.server_port}"
+        client_file = tmp_path / "proxied.toml"
+        client_text = (cluster.directory / "client.toml").read_text()
+        client_file.write_text(re.sub(r"controller_urls = \[[^]]*\]", f'controller_urls = ["{url}"]', client_text))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        run_eagerpipe("stream", command, "--cluster", client_file, "site")
+        server.shutdown()
+
+    assert lost_answers
+    assert describe_stream(cluster).items() >= {"generation": 1, "state": "open"}.items()
 
 
 def test_commands_do_not_deny_the_streams_of_unavailable_partitions(start_cluster):
