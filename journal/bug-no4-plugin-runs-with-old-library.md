@@ -10,9 +10,13 @@
 generated library that lists those paths, which puts them before their namesakes in the symbol lookup.
 
 **Other attempts and limits:** Rejected: refusing the build, which is ordinary input; and `dlmopen`, which gives each
-plugin its own C library. A library that adds a symbol version is still checked against its namesake, so that build
-fails to load.
+plugin its own C library.
+
+**Symbol versions:** The dynamic linker checks a required version against the first library of that name, so a build whose
+library added one failed to load. The loader now opens a copy in which those requirements are weak. Each symbol is still
+looked up with its version.
 
 **Cost:** Both libraries stay in memory.
 
-**Test:** The builds in `tests/upgrade_plugin` have such libraries, so `test_plugin_is_upgraded_under_load` shows it.
+**Tests:** The builds in `tests/upgrade_plugin` have such libraries, so `test_plugin_is_upgraded_under_load` shows it.
+`test_plugin_builds_load_together_if_their_library_adds_a_symbol_version`.

@@ -22,16 +22,35 @@ Entry read_entry(const std::string& image, uint64_t offset) {
   return entry;
 }
 
+std::vector<Elf64_Shdr> list_sections(const std::string& image, uint32_t type) {
+  std::vector<Elf64_Shdr> sections;
+  const auto header = read_entry<Elf64_Ehdr>(image, 0);
+  for (size_t index = 0; image.starts_with(ELFMAG) && index < header.e_shnum; ++index) {
+    const auto section = read_entry<Elf64_Shdr>(image, header.e_shoff + index * sizeof(Elf64_Shdr));
+    if (section.sh_type == type) {
+      sections.push_back(section);
+    }
+  }
+  return sections;
+}
+
+uint64_t get_end_offset(const std::string& image, const Elf64_Shdr& section) {
+  return std::min(section.sh_offset + section.sh_size, image.size());
+}
+
+/// Reads from the string table of `section`.
+std::string read_string(const std::string& image, const Elf64_Shdr& section, uint64_t offset) {
+  const auto header = read_entry<Elf64_Ehdr>(image, 0);
+  const auto table = read_entry<Elf64_Shdr>(image, header.e_shoff + section.sh_link * sizeof(Elf64_Shdr));
+  return &image[std::min(table.sh_offset + offset, image.size())];
+}
+
 }  // namespace
 
 bool weaken_unique_symbols(std::string& image) {
   bool has_unique_symbol = false;
-  const auto header = read_entry<Elf64_Ehdr>(image, 0);
-  for (size_t index = 0; image.starts_with(ELFMAG) && index < header.e_shnum; ++index) {
-    const auto section = read_entry<Elf64_Shdr>(image, header.e_shoff + index * sizeof(Elf64_Shdr));
-    const uint64_t end =
-        section.sh_type == SHT_DYNSYM ? std::min(section.sh_offset + section.sh_size, image.size()) : 0;
-    for (uint64_t offset = section.sh_offset; offset < end; offset += sizeof(Elf64_Sym)) {
+  for (const Elf64_Shdr& section : list_sections(image, SHT_DYNSYM)) {
+    for (uint64_t offset = section.sh_offset; offset < get_end_offset(image, section); offset += sizeof(Elf64_Sym)) {
       auto symbol = read_entry<Elf64_Sym>(image, offset);
       if (ELF64_ST_BIND(symbol.st_info) == STB_GNU_UNIQUE) {
         symbol.st_info = ELF64_ST_INFO(STB_WEAK, ELF64_ST_TYPE(symbol.st_info));
@@ -43,17 +62,36 @@ bool weaken_unique_symbols(std::string& image) {
   return has_unique_symbol;
 }
 
+bool weaken_version_needs(std::string& image, const std::string& library_name) {
+  bool has_version_need = false;
+  for (const Elf64_Shdr& section : list_sections(image, SHT_GNU_verneed)) {
+    const uint64_t end = get_end_offset(image, section);
+    const auto get_next_offset = [&](uint64_t offset, uint32_t distance) {
+      return distance == 0 ? end : offset + distance;
+    };
+    for (uint64_t offset = section.sh_offset; offset + sizeof(Elf64_Verneed) <= end;) {
+      const auto need = read_entry<Elf64_Verneed>(image, offset);
+      const bool is_selected = read_string(image, section, need.vn_file) == library_name;
+      for (uint64_t version_offset = offset + need.vn_aux;
+           is_selected && version_offset + sizeof(Elf64_Vernaux) <= end;) {
+        auto version = read_entry<Elf64_Vernaux>(image, version_offset);
+        version.vna_flags |= VER_FLG_WEAK;
+        std::memcpy(&image[version_offset], &version, sizeof version);
+        has_version_need = true;
+        version_offset = get_next_offset(version_offset, version.vna_next);
+      }
+      offset = get_next_offset(offset, need.vn_next);
+    }
+  }
+  return has_version_need;
+}
+
 std::vector<std::string> list_dynamic_strings(const std::string& image, int64_t tag) {
   std::vector<std::string> strings;
-  const auto header = read_entry<Elf64_Ehdr>(image, 0);
-  for (size_t index = 0; image.starts_with(ELFMAG) && index < header.e_shnum; ++index) {
-    const auto section = read_entry<Elf64_Shdr>(image, header.e_shoff + index * sizeof(Elf64_Shdr));
-    const auto table = read_entry<Elf64_Shdr>(image, header.e_shoff + section.sh_link * sizeof(Elf64_Shdr));
-    const uint64_t end =
-        section.sh_type == SHT_DYNAMIC ? std::min(section.sh_offset + section.sh_size, image.size()) : 0;
-    for (uint64_t offset = section.sh_offset; offset < end; offset += sizeof(Elf64_Dyn)) {
+  for (const Elf64_Shdr& section : list_sections(image, SHT_DYNAMIC)) {
+    for (uint64_t offset = section.sh_offset; offset < get_end_offset(image, section); offset += sizeof(Elf64_Dyn)) {
       if (const auto entry = read_entry<Elf64_Dyn>(image, offset); entry.d_tag == tag) {
-        strings.emplace_back(&image[std::min(table.sh_offset + entry.d_un.d_val, image.size())]);
+        strings.push_back(read_string(image, section, entry.d_un.d_val));
       }
     }
   }

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <sstream>
 #include <stdexcept>
@@ -41,8 +42,8 @@ std::set<std::string> list_loaded_libraries() {
 /// - STB_GNU_UNIQUE symbols, which GCC makes of inline variables, and of the static variables of inline functions and
 ///   templates. So this loads a copy without such symbols.
 /// - A dependency with the name of a loaded library. So this loads the plugin's own by its path, and puts it first in
-/// the
-///   plugin's symbol lookup.
+///   the plugin's symbol lookup. The linker still looks for required symbol versions in the namesake, so the copy
+///   requires none there.
 class PrivateLoader {
  public:
   explicit PrivateLoader(const std::set<std::string>& program_libraries) : program_libraries_(program_libraries) {}
@@ -69,6 +70,11 @@ class PrivateLoader {
     std::vector<std::string> scope;
   };
 
+  struct Dependency {
+    std::filesystem::path path;
+    bool has_earlier_build = false;
+  };
+
   static std::string get_descriptor_path(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
 
   std::string create_memory_file(const std::string& image) {
@@ -87,15 +93,26 @@ class PrivateLoader {
     std::ostringstream content;
     content << std::ifstream(path, std::ios::binary).rdbuf();
     std::string image = std::move(content).str();
-    library.scope = {has_earlier_build && weaken_unique_symbols(image) ? create_memory_file(image) : path.string()};
     const std::string origin = path.parent_path();
     for (const int64_t tag : {DT_RPATH, DT_RUNPATH}) {
       for (const std::string& directories : list_dynamic_strings(image, tag)) {
         run_path.insert(0, absl::StrReplaceAll(directories, {{"$ORIGIN", origin}, {"${ORIGIN}", origin}}) + ':');
       }
     }
+    bool is_changed = has_earlier_build && weaken_unique_symbols(image);
+    std::vector<Dependency> dependencies;
     for (const std::string& name : list_dynamic_strings(image, DT_NEEDED)) {
-      add_dependency(library, name, run_path);
+      if (const std::optional<Dependency> dependency = find_dependency(name, run_path)) {
+        is_changed |= dependency->has_earlier_build && weaken_version_needs(image, name);
+        dependencies.push_back(*dependency);
+      }
+    }
+    library.scope = {is_changed ? create_memory_file(image) : path.string()};
+    for (const Dependency& dependency : dependencies) {
+      const std::vector<std::string> scope =
+          load_library(dependency.path, dependency.has_earlier_build, run_path).scope;
+      std::ranges::copy_if(scope, std::back_inserter(library.scope),
+                           [&](const std::string& other) { return std::ranges::count(library.scope, other) == 0; });
     }
     const std::string root = library.scope.size() == 1
                                  ? library.scope.front()
@@ -109,19 +126,15 @@ class PrivateLoader {
     return library;
   }
 
-  void add_dependency(Library& library, const std::string& name, const std::string& run_path) {
+  std::optional<Dependency> find_dependency(const std::string& name, const std::string& run_path) const {
     for (const auto directory : absl::StrSplit(run_path, ':', absl::SkipEmpty())) {
       const std::filesystem::path path = std::filesystem::path(std::string(directory)) / name;
       if (!program_libraries_.contains(name) && access(path.c_str(), R_OK) == 0) {
         void* const namesake = dlopen(name.c_str(), kOpenFlags | RTLD_NOLOAD);
-        const bool has_earlier_build =
-            namesake != nullptr && namesake != dlopen(path.c_str(), kOpenFlags | RTLD_NOLOAD);
-        const std::vector<std::string> scope = load_library(path, has_earlier_build, run_path).scope;
-        std::ranges::copy_if(scope, std::back_inserter(library.scope),
-                             [&](const std::string& other) { return std::ranges::count(library.scope, other) == 0; });
-        return;
+        return Dependency{path, namesake != nullptr && namesake != dlopen(path.c_str(), kOpenFlags | RTLD_NOLOAD)};
       }
     }
+    return std::nullopt;
   }
 
   const std::set<std::string>& program_libraries_;

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import eagerpipe
 import pytest
-from conftest import SOURCE_DIRECTORY, run_eagerpipe, wait_until
+from conftest import wait_until
 from numbered_packets import build_capture
 from test_stage_faults import format_config, wait_for_log_line
 from test_stream_requests import CONFIG, describe_stream, send_query
@@ -14,10 +14,6 @@ from test_stream_requests import CONFIG, describe_stream, send_query
 
 def mark_known_issue(reason: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
-
-
-def format_stages(**types: object) -> str:
-    return "".join(f'[[pipeline.stages]]\nrole = "{role}"\ntype = "{name}"\n' for role, name in types.items())
 
 
 @mark_known_issue("a new stream takes the newest pipeline version before its factory has returned")
@@ -58,33 +54,3 @@ def test_generation_is_not_used_again_after_a_restore_of_the_cluster(start_clust
     send_query(cluster, "second", is_last=True)
     if describe_stream(cluster)["generation"] == generation:
         pytest.fail("two inputs have the same line keys")
-
-
-@mark_known_issue("the dynamic linker checks symbol versions against the loaded library of the same name")
-def test_plugin_builds_load_together_if_their_library_adds_a_symbol_version(tmp_path, capture):
-    sources, plugins = SOURCE_DIRECTORY / "tests/upgrade_plugin", {}
-    for number in (1, 2):
-        directory = tmp_path / str(number)
-        directory.mkdir()
-        (directory / "versions").write_text(f"BUILD_{number} {{ global: *; }};")
-        compiler = [
-            "c++",
-            "-std=c++20",
-            "-shared",
-            "-fPIC",
-            f"-DBUILD_NUMBER={number}",
-            f"-I{SOURCE_DIRECTORY}/include",
-        ]
-        for arguments in (
-            [sources / "upgrade_library.cpp", "-olibupgrade.so", "-Wl,-soname,libupgrade.so,--version-script=versions"],
-            [sources / "upgrade_plugin.cpp", "-oplugin.so", "-L.", "-lupgrade", f"-Wl,-rpath,{directory}"],
-        ):
-            subprocess.run([*compiler, *arguments], cwd=directory, check=True)
-        plugins[f"build{number}"] = directory / "plugin.so"
-    config_path = tmp_path / "pipeline.toml"
-    last_stages = {name: name for name in ("feature_extraction", "classification")}
-    config_path.write_text(format_stages(reassembly="reassembly", decode="decode", **plugins, **last_stages))
-    result = run_eagerpipe("analyze", "--config", config_path, capture, check=False)
-    if "BUILD_2" in result.stderr:
-        pytest.fail(result.stderr)
-    assert result.returncode == 0, result.stderr

@@ -2,12 +2,13 @@
 
 import json
 import shutil
+import subprocess
 import urllib.error
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from conftest import BUILD_DIRECTORY, Cluster, ExitCode, is_process_running, wait_until
+from conftest import BUILD_DIRECTORY, SOURCE_DIRECTORY, Cluster, ExitCode, is_process_running, wait_until
 from stream_results import analyze, generate_capture, get_chunks, group_by_stream
 
 BUILDS = {number: BUILD_DIRECTORY / f"tests/libupgrade_plugin_{number}.so" for number in (1, 2)}
@@ -20,9 +21,12 @@ def list_stages(plugin: Path) -> list[tuple[str, str]]:
     return [*stages[:2], ("plugin", str(plugin)), *stages[2:]]
 
 
+def format_stages(stages: list[tuple[str, str]]) -> str:
+    return "".join(f'[[pipeline.stages]]\nrole = "{role}"\ntype = "{name}"\n' for role, name in stages)
+
+
 def write_pipeline(path: Path, plugin: Path, header: str = "") -> Path:
-    tables = [f'[[pipeline.stages]]\nrole = "{role}"\ntype = "{name}"\n' for role, name in list_stages(plugin)]
-    path.write_text(header + "".join(tables))
+    path.write_text(header + format_stages(list_stages(plugin)))
     return path
 
 
@@ -71,6 +75,34 @@ def test_plugin_is_upgraded_under_load(start_cluster: Callable[..., Cluster], tm
         assert events == expected
         assert {event["flow_number"]["build"] for event in events if "flow_number" in event} == {1, 2}
     wait_until(lambda: list_versions(cluster) == [2], "version 1 is pruned")
+
+
+def test_plugin_builds_load_together_if_their_library_adds_a_symbol_version(tmp_path: Path, capture: Path) -> None:
+    sources, plugins = SOURCE_DIRECTORY / "tests/upgrade_plugin", {}
+    for number in (1, 2):
+        directory = tmp_path / str(number)
+        directory.mkdir()
+        (directory / "versions").write_text(f"BUILD_{number} {{ global: *; }};")
+        compiler = [
+            "c++",
+            "-std=c++20",
+            "-shared",
+            "-fPIC",
+            f"-DBUILD_NUMBER={number}",
+            f"-I{SOURCE_DIRECTORY}/include",
+        ]
+        for arguments in (
+            [sources / "upgrade_library.cpp", "-olibupgrade.so", "-Wl,-soname,libupgrade.so,--version-script=versions"],
+            [sources / "upgrade_plugin.cpp", "-oplugin.so", "-L.", "-lupgrade", f"-Wl,-rpath,{directory}"],
+        ):
+            subprocess.run([*compiler, *arguments], cwd=directory, check=True)
+        plugins[f"build{number}"] = str(directory / "plugin.so")
+    stages = list_stages(BUILDS[1])
+    stages[2:3] = plugins.items()
+    config_path = tmp_path / "pipeline.toml"
+    config_path.write_text(format_stages(stages))
+    events = analyze(capture, "--config", config_path)
+    assert {event["flow_number"]["build"] for event in events if "flow_number" in event} == {1, 2}
 
 
 def test_unusable_version_is_refused_with_node_and_cause(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
