@@ -34,7 +34,8 @@ a valid checksum that ends in a header of its own file's format, in the middle o
 gap of those bytes. Files are sent from a payload's start, so a header there is a cut only if its packets are at least 1 s later than
 the packet that would carry them. A bound of 100 µs was tried first, and took `CaptureDamage.TransferOfACaptureIsNoDamage` for damage: a
 sender's clock can be that far ahead. Below 1 s no fix is possible, because an intact capture of a transfer has the same bytes, as
-`KnownIssue.AlignedCutWithoutAPauseCostsNoPacketOfTheNextFile` asserts.
+`KnownIssue.AlignedCutWithoutAPauseCostsNoPacketOfTheNextFile` asserts. The result is marked instead: a packet that only
+its position keeps intact counts as `capture.possible_cut` (`CaptureDamage.PacketThatMayBeAnAlignedCutIsCounted`).
 
 **Cost.** CPU seconds of `analyze`, median (range) of five alternating runs on a loaded machine. They include the other fixes
 of the built-in stages, and two readers; a node runs one. The search for aligned cuts is 18% of the first profile, with

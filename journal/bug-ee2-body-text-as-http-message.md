@@ -9,7 +9,7 @@
 followed by that request, give byte-identical captures when one exchange is lost. Any decoder invents a request in the
 first or omits one in the second.
 
-**Fix.** None. The value stays marked. In the 120 default seeds of the generator of bare messages, 1,512 of 8,243 events
+**Fix.** The value is marked; no decoder can do more, since its output is a function of the capture. In the 120 default seeds of the generator of bare messages, 1,512 of 8,243 events
 are marked as inferred requests, and 18 events are wrong. Omitting marked events would lose about 80 real requests for
 each wrong one, and every request of a connection that began before the capture. A reader who needs certainty can filter
 on the mark.

@@ -9,10 +9,14 @@
 **Fix.** Partial. At a file's start, the packets now wait like any other run if one of the first two has the next bytes of an
 open TCP flow.
 
-**Why no complete fix is possible.** Until the timestamps return, the input equals that of a real pause, after which flows
-must time out and the packets must get their results. Results cannot be withdrawn, so for any bound on the wait, a longer run
-is misjudged. Without a bound, memory is unbounded, and a directory's small file has no results until another comes; that was
-tried (`flow-identity-and-time.md`). Deciding at a chunk's end would make results depend on chunk boundaries.
+**Why no complete fix is possible.** Take N packets that are an hour ahead. In capture A they follow a real pause, and the stream then stays
+quiet; in capture B the timestamps return after them. The stage has read the same bytes in both. For A it must report the old flows as timed
+out, and with bounded memory it must do so before some N. For B that report is wrong, and results cannot be withdrawn. Waiting without a
+bound was tried (`flow-identity-and-time.md`): a directory's small file has no results until another comes. Deciding at a chunk's end would
+make results depend on chunk boundaries.
 
-**Test.** `Flow.FutureTimestampsAtTheStartOfAFileEndNoConnectionThatTheyContinue`;
+**Mark.** The return of the timestamps does show the mistake. A packet that precedes a reported timeout counts as `capture.late_packet`.
+Before, fewer than 256 such packets gave no anomaly.
+
+**Test.** `Flow.FutureTimestampsAtTheStartOfAFileEndNoConnectionThatTheyContinue` and `PacketsBeforeAReportedTimeoutAreCounted`;
 `KnownIssue.LongRunOfFutureTimestampsEndsNoFlow` shows the rest.

@@ -10,6 +10,6 @@ packets start new ones.
 **Fix.** None is possible while idle flows are reported. During the stall, the tap reads exactly what it reads from a quiet
 link: whole, current records, and then nothing. For the quiet link, it must end the flows, and a result cannot be withdrawn.
 The writer's process state does not help, because the writer can be behind `ssh` or a socket. No packet is lost: the two
-flows together count each once.
+flows together count each once. The buffered packets show the split afterwards, and count as `capture.late_packet`.
 
-**Test.** `KnownIssue.WriterThatStallsBetweenRecordsSplitsNoFlow`.
+**Tests.** `Flow.PacketsBeforeAReportedTimeoutAreCounted`; `KnownIssue.WriterThatStallsBetweenRecordsSplitsNoFlow`.

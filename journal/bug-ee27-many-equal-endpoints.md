@@ -10,7 +10,10 @@
 members. The property test of the snapshots found a use after free in the first version, which removed a flow after its
 numbers had changed.
 
-**No fix is possible** for the roles of a flow without a SYN or a known protocol: two connections that were opened from
-opposite ends can have the same later packets. `is_midstream` marks such TCP flows.
+**Roles are marked.** Without a SYN or a known protocol, no rule can find the client. Let A connect to B, or B to A, with the same ports and
+initial numbers, and let both connections then carry the same bytes. The captures after the handshake are equal, and the right answers are
+opposite. Such a flow has `flow.inferred_roles`: 70 of the 726 flows in the public captures. `is_midstream` was no such mark, because it
+lacks UDP and includes flows whose content decides.
 
-**Test.** `FlowTable.JoinsTheDirectionsOfMoreConnectionsThanAGroupHolds`.
+**Tests.** `FlowTable.JoinsTheDirectionsOfMoreConnectionsThanAGroupHolds`, `LateDetection.MarksRolesThatNeitherAHandshakeNorTheContentShows`;
+`KnownIssue.ServerOfAnUnknownProtocolIsFoundWithoutTheHandshake`.

@@ -9,11 +9,12 @@ lay between the copies. UDP events always repeat.
 
 **Fix.** It is a hash table of up to 4,096 events, each kept for 10 s.
 
-**No fix for UDP.** A TCP copy is identified by its random first sequence number. UDP has none: two networks with equal
-addresses can send equal datagrams, such as multicast DNS with the identifier 0, and the capture then equals that of a
-mirror. Dropping one would lose a real event, so each is reported with its VLAN.
+**UDP.** A TCP copy is identified by its random first sequence number. UDP was first left alone, because two networks with equal addresses
+can send equal datagrams. But a DNS identifier or a ClientHello's random bytes serve as well, so the hash of the datagram takes that number's
+place. Multicast messages and those with the identifier 0 keep an event for each VLAN. The time is 1 s, because a later datagram can be a
+retransmission on another route.
 
 **Cost.** Up to 128 KiB in the snapshot of a busy stream.
 
-**Tests.** `DecodeStage.DropsMirroredEventsOfABusyStreamAndALateCopy`,
-`Pipeline.ReportsRequestOfMirroredConnectionOnce`.
+**Tests.** `DecodeStage.DropsMirroredEventsOfABusyStreamAndALateCopy`, `MirroredDatagramGivesOneEvent`,
+`DatagramThatMayBeNoCopyHasItsOwnEvent` and `Pipeline.ReportsRequestOfMirroredConnectionOnce`.

@@ -9,7 +9,11 @@
 **Fix.** The list also has keys, authorizations, sessions, signatures and one-time passwords, and short names count as the
 last word of `user[pw]` or of a JSON member.
 
-**No complete fix.** A secret under an arbitrary name cannot be told from another value. Redacting every value would remove
-the evidence from most URL alerts, and `http.url` is defined as the URL that was sent.
+**No complete fix.** `/a?p=hunter2` is a search for one server and a login for another, and the capture is the same. A function of the URL
+that hides every secret must therefore hide every value, and the path too, which can hold a token.
+
+**Failed attempt.** Redacting every parameter's value passes `KnownIssue.SecretWithAnUnlistedNameIsRedacted`, and fails
+`Alerts.DoNotCopyPasswords` and both `UrlRedaction` tests. `alert.matched` is documented as the value that the rule tested, and a rule on
+an injection or a file name would lose its evidence. The `http` event would still have the secret, because `http.url` is the URL that was sent.
 
 **Test.** `UrlRedaction.ReplacesNestedPasswordsAndKeys`.

@@ -12,11 +12,20 @@
 | A copy of a lagging SYN split a connection that was reset | Any second SYN after a close was new | Not while the acknowledged data is still to come |
 | A garbage byte hid the next request | It became the start of the method | A single first byte is dropped before an unmistakable request |
 
-**Failed attempt.** Taking every first segment of one byte without PSH for a keep-alive lost real data in two existing tests. A byte of
-data and its acknowledgment are the same segments, so no fix is possible: `KnownIssue.NonzeroKeepAliveAtTheStartOfACaptureIsNoPayload`.
+**A first byte.** Taking every first segment of one byte without PSH for a keep-alive lost real data in two existing tests. No rule can be
+right: a sender whose next number is N + 1 sends a keep-alive with any byte at N, one whose next number is N sends the same segment as data,
+and both get the acknowledgment N + 1. So the direction has `inferred_first_byte`, unless an earlier packet has shown its position.
+Tests: `LateDetection.MarksAFirstByteThatMayBeAKeepAlive`; `KnownIssue.NonzeroKeepAliveAtTheStartOfACaptureIsNoPayload`.
 
-**Limits.** The wait for a lagging direction must end, because the capture may not have that direction: `KnownIssue.LongLagOnReusedPorts*`.
-A copy of a refused SYN that lags equals a retry with the same number.
+**A long lag.** The next connection first waited only 1 s for the other direction, but the clocks of merged captures differ by more. It now
+waits 30 s, as a closed flow does, and so does a SYN that only the peer's old packets contradict. A one-way capture pays for that: its events
+on reused ports can come up to 60 s late. The wait is still 1 s while flows hold 1/8 of the state limit, so that it evicts none.
+Tests: `TcpConnection.LongLagOnReusedPorts*` and `LagOfSeconds*`.
+
+No bound can be enough. Until the lagging packet comes, the capture equals a one-way capture, whose flow event must be written at some time
+and cannot be withdrawn: `KnownIssue.LagOfAMinuteOnReusedPorts*`. A copy of a refused SYN that lags equals a retry with the same number.
+The limit of 1,024 segments has no such proof. Keeping the old connection as a second flow of its group would lift it, but was not tried: a
+lagging SYN fits neither flow's numbers, so it needs a second set of the rules above.
 
 **Tests.** `TcpConnection.KeepAliveAtTheStartOfACaptureBelongsToItsOwnConnection` and the five tests after it, `LaggingCopyOfASyn*`, and
 `LateDetection.BodyAtTheStartOfACaptureHidesNoLaterRequest`.

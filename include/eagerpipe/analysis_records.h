@@ -36,7 +36,9 @@ struct DecodedFlowRecord {
   AppProtocol app_protocol = AppProtocol::kUnknown;
   /// 1 if the low 8 bits of the flow's tunnel_id are NVGRE's entropy.
   uint8_t has_tunnel_entropy = 0;
-  std::array<uint8_t, 2> reserved{};
+  /// 1 if only the ports and the first packet's direction say which endpoint is the client.
+  uint8_t has_inferred_roles = 0;
+  uint8_t reserved = 0;
 
   bool is_final() const { return summary.reason != FlowEndReason::kNone; }
 };

@@ -161,7 +161,8 @@ struct DirectionCounters {
   uint16_t entropy_millibits = 0;
   /// The union of the TcpFlag values seen.
   uint8_t tcp_flags = 0;
-  uint8_t reserved = 0;
+  /// 1 if the TCP direction's first captured segment has one byte that may be data or a keep-alive's.
+  uint8_t has_inferred_first_byte = 0;
 };
 
 struct FlowCounters {

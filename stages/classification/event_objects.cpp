@@ -32,6 +32,9 @@ void write_flow_object(const DecodedFlowRecord& flow, JsonWriter& json) {
   }
   json.write_key("first_offset").write_integer(counters.first_offset);
   json.write_key("last_offset").write_integer(counters.last_offset);
+  if (flow.has_inferred_roles != 0) {
+    json.write_key("inferred_roles").write_boolean(true);
+  }
   json.end_object();
 }
 
@@ -43,6 +46,9 @@ void write_payload_object(const DecodedFlowRecord& flow, Direction direction, Js
     json.write_key("sha256").write_hex(flow.payload_sha256[direction]);
   }
   json.write_key("gap_bytes").write_integer(counters.gap_bytes);
+  if (counters.has_inferred_first_byte != 0) {
+    json.write_key("inferred_first_byte").write_boolean(true);
+  }
   json.end_object();
 }
 

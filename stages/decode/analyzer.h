@@ -71,21 +71,33 @@ struct FlowDescription {
   AppProtocol app_protocol = AppProtocol::kUnknown;
   Phase phase = Phase::kNoFlow;
   uint8_t flags = 0;
-  uint8_t has_reported_anomaly = 0;
+  uint8_t has_reported_anomaly : 1 = 0;
+  /// With kIsProtocolUnconfirmed, the direction of `reassembly` whose text has given the protocol.
+  uint8_t detected_direction : 1 = 0;
+  /// A message that only one role sends has been seen.
+  uint8_t has_known_roles : 6 = 0;
 
   /// Converts a direction of `reassembly` to the analyzer's, or back.
   Direction convert_direction(Direction direction) const {
     return static_cast<Direction>(direction ^ (flags & kIsReversed));
   }
 
+  /// `direction` is that of `reassembly`.
+  bool has_payload(Direction direction) const { return (flags & (kHasPayload << direction)) != 0; }
   bool has_tunnel_entropy() const { return (flags & kHasTunnelEntropy) != 0; }
   bool has_group_address() const { return identity.server_address[0] >= (identity.ip_version == 4 ? 224 : 255); }
 
-  /// Exchanges the analyzer's client and server, and those of `identity` unless a TCP handshake or a multicast or
-  /// broadcast address has fixed them.
-  void reverse_roles() {
-    flags ^= kIsReversed;
-    if ((identity.is_midstream != 0 || identity.protocol != kTcp) && !has_group_address()) {
+  /// Whether a TCP handshake or a multicast or broadcast address identifies the client of `identity`.
+  bool has_fixed_roles() const {
+    return (identity.is_midstream == 0 && identity.protocol == kTcp) || has_group_address();
+  }
+
+  /// For a message that only one role sends. If `is_reversed`, exchanges the analyzer's client and server, and those of
+  /// `identity` unless they are fixed.
+  void set_roles(bool is_reversed) {
+    has_known_roles = 1;
+    flags ^= is_reversed ? kIsReversed : 0;
+    if (is_reversed && !has_fixed_roles()) {
       flags ^= kIsIdentitySwapped;
       swap_endpoints(identity);
     }
@@ -110,6 +122,8 @@ struct AnalyzerContext {
   int64_t acknowledgment_number = TcpPositionRecord::kUnknown;
   /// That of the TcpPositionRecord, for its first payload.
   uint16_t idle_ms = 0;
+  /// The current payload of a UDP flow.
+  ByteView datagram;
   /// Set while the flow ends.
   const FlowSummary* final_summary = nullptr;
   /// An analyzer that stops can leave the rest of the payload here, for the protocol that it starts.
@@ -151,8 +165,12 @@ struct AnalyzerContext {
     if (is_message_reversed) {
       swap_endpoints(record.identity);
     }
-    if (flow.identity.protocol != kTcp ||
-        !mirror_filter.is_copy(record, fields, flow.first_sequence_number, flow.event_count, stream_time_ns)) {
+    // A host on several networks sends its multicast messages to each.
+    const bool is_copy =
+        flow.identity.protocol == kTcp
+            ? mirror_filter.is_tcp_copy(record, fields, flow.first_sequence_number, flow.event_count, stream_time_ns)
+            : !flow.has_group_address() && mirror_filter.is_udp_copy(record, fields, datagram, stream_time_ns);
+    if (!is_copy) {
       write_record(output, record, fields);
     }
     ++flow.event_count;
@@ -168,7 +186,8 @@ struct AnalyzerContext {
 
   /// Emits the flow's first anomaly only: after it, a parser is usually out of step.
   void report_anomaly(ListedName<kFlowAnomalyNames> name) {
-    if (std::exchange(flow.has_reported_anomaly, 1) == 0) {
+    if (flow.has_reported_anomaly == 0) {
+      flow.has_reported_anomaly = 1;
       append_field(begin_fields(), FieldId::kAnomalyEvent, name.text);
       append_field(scratch.fields, FieldId::kAnomalyCount, 1);
       emit_event(EventType::kAnomaly);
@@ -186,6 +205,8 @@ struct AnalyzerDefaults {
   /// Precedes the direction's first payload if that may not be the start of its data. The acknowledgment number is that
   /// of the last segment that was passed over, if any.
   void lose_start(Direction /*direction*/, Loss /*loss*/, int64_t /*acknowledgment_number*/) {}
+  /// Frees the memory whose lack costs only optional fields of events.
+  void trim_queues(AnalyzerContext& /*context*/) {}
   /// Emits what is still pending.
   void finish(AnalyzerContext& /*context*/) {}
   /// Whether a TLS ClientHello may come next in `direction`, as after STARTTLS or CONNECT.

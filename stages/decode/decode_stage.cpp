@@ -1,5 +1,7 @@
 #include "stages/decode/decode_stage.h"
 
+#include <functional>
+
 #include "eagerpipe/record_processor.h"
 #include "stages/decode/flow_decoder.h"
 #include "stages/events/settings_reader.h"
@@ -185,7 +187,10 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   /// Follows all events of `record`, so that the output does not depend on where a payload was deferred.
   void finish_bytes(const RecordView& record, StageOutput& output) {
     if (record.type == RecordType::kPayload && buffered_bytes_ > settings_.max_buffered_bytes) {
-      evict_largest_buffers(output);
+      shrink_largest_buffers(&FlowDecoder::trim_queues, output);
+      if (const uint64_t count = shrink_largest_buffers(&FlowDecoder::stop_analyzer, output); count > 0) {
+        write_record(output, AnomalyRecord{last_payload_ns_, count}, to_bytes("decode.buffer_evicted"));
+      }
     }
     if (settings_.forwards_payload) {
       output.write(record.bytes);
@@ -227,8 +232,9 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     }
   }
 
-  /// Frees an eighth of the limit at once, so that the scan of all flows is amortized over that much input.
-  void evict_largest_buffers(StageOutput& output) {
+  /// Frees an eighth of the limit at once, so that the scan of all flows is amortized over that much input. Returns
+  /// the number of calls to `shrink`.
+  uint64_t shrink_largest_buffers(void (FlowDecoder::*shrink)(AnalyzerContext&), StageOutput& output) {
     std::vector<std::pair<size_t, uint32_t>> candidates;
     for (uint32_t index = 0; index < flows_.size(); ++index) {
       if (const size_t size = flows_[index].get_buffered_bytes(); size > 0) {
@@ -237,11 +243,10 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     }
     std::ranges::sort(candidates, std::greater());
     uint64_t count = 0;
-    for (; buffered_bytes_ > settings_.max_buffered_bytes / 8 * 7; ++count) {
-      update_flow(candidates[count].second, last_payload_ns_, output,
-                  [](FlowDecoder& flow, AnalyzerContext& context) { flow.stop_analyzer(context); });
+    for (; count < candidates.size() && buffered_bytes_ > settings_.max_buffered_bytes / 8 * 7; ++count) {
+      update_flow(candidates[count].second, last_payload_ns_, output, std::mem_fn(shrink));
     }
-    write_record(output, AnomalyRecord{last_payload_ns_, count}, to_bytes("decode.buffer_evicted"));
+    return count;
   }
 
   const DecodeSettings& settings_;

@@ -45,7 +45,7 @@ void FlowDecoder::process_payload(Direction direction, ByteView payload, bool ha
   const uint8_t payload_flag = FlowDescription::kHasPayload << direction;
   const bool is_first = (std::exchange(description_.flags, description_.flags | payload_flag) & payload_flag) == 0;
   const bool is_tcp = description_.identity.protocol == kTcp;
-  if ((description_.flags & (FlowDescription::kHasPayload << kToServer)) == 0) {
+  if (!description_.has_payload(kToServer)) {
     description_.flags &= ~FlowDescription::kStartsAfterPause;
   }
   if (is_first && is_tcp && !has_syn) {
@@ -62,11 +62,12 @@ void FlowDecoder::process_payload(Direction direction, ByteView payload, bool ha
   if (payload.empty()) {
     return;
   }
+  context.datagram = is_tcp ? ByteView() : payload;
   if (is_tcp && (description_.partial_tls_header.size > 0 || payload.size() < kClientHelloStartBytes)) [[unlikely]] {
     detect_split_client_hello(direction, payload, context);
   }
   if ((description_.flags & FlowDescription::kIsProtocolUnconfirmed) != 0) [[unlikely]] {
-    reconsider_protocol(payload, context);
+    reconsider_protocol(direction, payload, context);
   }
   if (description_.phase == Phase::kDetecting) {
     detect(direction, payload, has_syn, context);
@@ -96,6 +97,10 @@ void FlowDecoder::process_gap(Direction direction, uint64_t gap_bytes, AnalyzerC
   }
 }
 
+void FlowDecoder::trim_queues(AnalyzerContext& context) {
+  visit_analyzer([&](auto& analyzer) { analyzer.trim_queues(context); });
+}
+
 void FlowDecoder::stop_analyzer(AnalyzerContext& context) {
   if (has_analyzer()) {
     visit_analyzer([&](auto& analyzer) { analyzer.finish(context); });
@@ -112,6 +117,9 @@ void FlowDecoder::complete_record(DecodedFlowRecord& record, LargeSizes& sizes) 
   record.app_protocol = description_.app_protocol;
   record.has_tunnel_entropy = static_cast<uint8_t>(description_.has_tunnel_entropy());
   record.event_count = description_.event_count;
+  const uint8_t protocol = description_.identity.protocol;
+  record.has_inferred_roles = static_cast<uint8_t>(
+      (protocol == kTcp || protocol == kUdp) && !description_.has_fixed_roles() && description_.has_known_roles == 0);
   if ((description_.flags & FlowDescription::kIsIdentitySwapped) != 0) {
     FlowCounters& counters = record.summary.counters;
     record.summary.identity = description_.identity;
@@ -153,6 +161,9 @@ void FlowDecoder::load(ByteReader& reader, uint8_t version) {
   if (version < 2 && description_.phase > Phase::kDetecting) {
     description_.flags |= FlowDescription::kHasPayload << kToServer | FlowDescription::kHasPayload << kToClient;
   }
+  if (version < 5 && description_.app_protocol != AppProtocol::kUnknown) {
+    description_.has_known_roles = 1;
+  }
   if (version < 5 || description_.partial_tls_header.size >= kClientHelloStartBytes) {
     description_.partial_tls_header = {};
   }
@@ -166,7 +177,7 @@ void FlowDecoder::load(ByteReader& reader, uint8_t version) {
   }
 }
 
-void FlowDecoder::reconsider_protocol(ByteView payload, AnalyzerContext& context) {
+void FlowDecoder::reconsider_protocol(Direction direction, ByteView payload, AnalyzerContext& context) {
   if (detect_protocol_at_segment(description_.identity, payload).protocol == AppProtocol::kHttp) {
     stop_analyzer(context);
     description_.flags &= ~FlowDescription::kIsProtocolUnconfirmed;
@@ -175,10 +186,8 @@ void FlowDecoder::reconsider_protocol(ByteView payload, AnalyzerContext& context
     PendingDetection& pending = set_analyzer<PendingDetection>();
     pending.leave_start(kToServer);
     pending.leave_start(kToClient);
-  } else if (constexpr uint8_t kBothFlags = FlowDescription::kHasPayload << kToServer | FlowDescription::kHasPayload
-                                                                                            << kToClient;
-             (description_.flags & kBothFlags) == kBothFlags) {
-    description_.flags &= ~FlowDescription::kIsProtocolUnconfirmed;  // The peer of a body would answer in HTTP.
+  } else if (direction != description_.detected_direction && starts_with_dialog_line(to_text(payload))) {
+    description_.flags &= ~FlowDescription::kIsProtocolUnconfirmed;
   }
 }
 
@@ -219,6 +228,7 @@ void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, An
       detection = {};
     } else {
       description_.flags |= FlowDescription::kIsProtocolUnconfirmed;
+      description_.detected_direction = direction;
     }
   }
   if (detection.protocol == AppProtocol::kUnknown && !is_in_proxy_header && (has_prefix || !is_at_start)) {
@@ -303,8 +313,8 @@ void FlowDecoder::start_analyzer(const Detection& detection, Direction direction
   description_.app_protocol = detection.protocol;
   description_.phase = Phase::kAnalyzing;
   analyzer_ = std::monostate();
-  if (detection.direction.value_or(direction) != direction) {
-    description_.reverse_roles();
+  if (detection.direction) {
+    description_.set_roles(*detection.direction != direction);
   }
   switch (detection.protocol) {
     using enum AppProtocol;

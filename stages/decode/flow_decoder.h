@@ -33,6 +33,7 @@ class FlowDecoder {
   void resume_payload(Direction direction, ByteView payload, AnalyzerContext& context);
   void process_gap(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);
 
+  void trim_queues(AnalyzerContext& context);
   /// Emits pending events and releases the analyzer's buffers. The flow keeps its protocol.
   void stop_analyzer(AnalyzerContext& context);
 
@@ -53,9 +54,9 @@ class FlowDecoder {
   using Analyzer = PointerVariant<PendingDetection, DnsAnalyzer, HttpAnalyzer, LoginAnalyzer, QuicAnalyzer, SshAnalyzer,
                                   TlsAnalyzer, DtlsAnalyzer>;
 
-  /// Starts the detection again if `payload` starts an HTTP message. Any other answer of the peer confirms the
+  /// Starts the detection again if `payload` starts an HTTP message. A command or reply of the peer confirms the
   /// protocol.
-  void reconsider_protocol(ByteView payload, AnalyzerContext& context);
+  void reconsider_protocol(Direction direction, ByteView payload, AnalyzerContext& context);
   /// Analyzes the payload, and the bytes kept before it, if it reveals the protocol.
   void detect(Direction direction, ByteView payload, bool has_syn, AnalyzerContext& context);
   /// Gives the new analyzer what `pending` has kept, and then `start`, which ends with the payload of `payload_bytes`.

@@ -199,6 +199,14 @@ void Http2Analyzer::compare_positions(int64_t acknowledgment_number, int64_t res
                      acknowledgment_number > std::max(response_end_sequence_number, first_acknowledgment_number_);
 }
 
+void Http2Analyzer::trim_queues(AnalyzerContext& context) {
+  for (const Direction direction : {kToServer, kToClient}) {
+    while (exchanges_[direction].size() > kMaxWaitingCount) {
+      release_exchange(direction, exchanges_[direction].begin(), context);
+    }
+  }
+}
+
 void Http2Analyzer::finish(AnalyzerContext& context) {
   while (!exchanges_[kToServer].empty()) {
     release_exchange(kToServer, exchanges_[kToServer].begin(), context);
@@ -271,7 +279,9 @@ void Http2Analyzer::add_exchange(Exchange exchange, AnalyzerContext& context) {
   }
   insert_exchange(std::move(exchange));
   const Side& server = sides_[kToClient];
-  const bool may_wait_in_vain = direction == kToClient || lacks_responses_ || server.is_searching || server.has_loss;
+  const bool may_wait_in_vain =
+      (direction == kToClient || lacks_responses_ || server.is_searching || server.has_loss) &&
+      !may_lag(exchanges_[direction].begin()->second.time_ns, context);
   if (exchanges_[direction].size() > kMaxWaitingCount && (may_wait_in_vain || exchange_bytes_ > kMaxPipelineBytes)) {
     release_exchange(direction, exchanges_[direction].begin(), context);
   }

@@ -33,6 +33,7 @@ class Http2Analyzer {
   void lose_frames(Direction direction);
   /// Precedes the client's payload: what its segment acknowledges, and where the server's captured bytes end.
   void compare_positions(int64_t acknowledgment_number, int64_t response_end_sequence_number);
+  void trim_queues(AnalyzerContext& context);
   void finish(AnalyzerContext& context);
   size_t get_buffered_bytes() const;
 

@@ -189,6 +189,13 @@ bool HttpAnalyzer::skip(Direction direction, uint64_t gap_bytes, AnalyzerContext
   return true;
 }
 
+void HttpAnalyzer::trim_queues(AnalyzerContext& context) {
+  matcher_.trim_queues(context);
+  if (http2_) {
+    http2_->trim_queues(context);
+  }
+}
+
 void HttpAnalyzer::finish(AnalyzerContext& context) {
   const Side& client = sides_[kToServer];
   HttpMatcher::Ending ending;

@@ -18,6 +18,7 @@ class HttpAnalyzer : public AnalyzerDefaults {
   bool resume(Direction direction, ByteView payload, AnalyzerContext& context);
   bool skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);
   void lose_start(Direction direction, Loss loss, int64_t acknowledgment_number);
+  void trim_queues(AnalyzerContext& context);
   void finish(AnalyzerContext& context);
   bool accepts_tls(Direction direction) const;
   size_t get_buffered_bytes() const;

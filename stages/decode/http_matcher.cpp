@@ -1,6 +1,7 @@
 #include "stages/decode/http_matcher.h"
 
 #include <functional>
+#include <numeric>
 
 #include "stages/events/text.h"
 
@@ -44,19 +45,20 @@ size_t get_request_bytes(const HttpMessage& request) {
   return sizeof request + std::max(request.fields.bytes.size(), HttpFields::kTypicalBytes);
 }
 
+size_t get_response_bytes(const HttpMessage& response) {
+  return sizeof response + response.fields.bytes.size();
+}
+
 }  // namespace
 
 void HttpMatcher::add_request(HttpMessage request, int64_t response_end_sequence_number, AnalyzerContext& context) {
   // If the client has received more than the capture has, the oldest request's response may never come.
   if (requests_.size() >= kMaxWaitingCount &&
       (request_bytes_ >= kMaxPipelineBytes ||
-       !is_at_most(request.acknowledgment_number,
-                   std::max(response_end_sequence_number, requests_.front().acknowledgment_number)))) {
-    if (requests_.front().preceding_loss != Loss::kNone) {
-      lose_alignment(context);
-    }
-    skipped_response_count_ += state_ == State::kUnaligned ? 0 : 1;
-    complete_oldest_request(judge_oldest_request(context.flow), {}, context);
+       (!is_at_most(request.acknowledgment_number,
+                    std::max(response_end_sequence_number, requests_.front().acknowledgment_number)) &&
+        !may_lag(requests_.front().time_ns, context)))) {
+    release_oldest_request(context);
   }
   const int64_t previous_acknowledgment =
       requests_.empty() ? last_request_acknowledgment_ : requests_.back().acknowledgment_number;
@@ -77,12 +79,42 @@ void HttpMatcher::add_response(HttpMessage response, AnalyzerContext& context) {
     }
     lose_alignment(context);
   }
-  if (responses_.size() >= kMaxWaitingCount) {
-    responses_.erase(responses_.begin());
-    lose_alignment(context);
+  if (responses_.size() >= kMaxWaitingCount &&
+      (response_bytes_ >= kMaxPipelineBytes || !may_lag(responses_.front().time_ns, context))) {
+    release_oldest_response(context);
   }
+  response_bytes_ += get_response_bytes(response);
   responses_.push_back(std::move(response));
   match_messages(context);
+}
+
+void HttpMatcher::trim_queues(AnalyzerContext& context) {
+  while (requests_.size() > kMaxWaitingCount) {
+    release_oldest_request(context);
+  }
+  while (responses_.size() > kMaxWaitingCount) {
+    release_oldest_response(context);
+  }
+}
+
+void HttpMatcher::release_oldest_request(AnalyzerContext& context) {
+  if (requests_.front().preceding_loss != Loss::kNone) {
+    lose_alignment(context);
+  }
+  skipped_response_count_ += state_ == State::kUnaligned ? 0 : 1;
+  complete_oldest_request(judge_oldest_request(context.flow), {}, context);
+}
+
+void HttpMatcher::release_oldest_response(AnalyzerContext& context) {
+  take_oldest_response();
+  lose_alignment(context);
+}
+
+HttpMessage HttpMatcher::take_oldest_response() {
+  response_bytes_ -= get_response_bytes(responses_.front());
+  HttpMessage response = std::move(responses_.front());
+  responses_.pop_front();
+  return response;
 }
 
 void HttpMatcher::end_unverified_requests(AnalyzerContext& context) {
@@ -107,11 +139,10 @@ void HttpMatcher::refute_unverified_requests(AnalyzerContext& context) {
   end_unverified_requests(context);
 }
 
-void HttpMatcher::count_request_bytes() {
-  request_bytes_ = 0;
-  for (const HttpMessage& request : requests_) {
-    request_bytes_ += get_request_bytes(request);
-  }
+void HttpMatcher::count_message_bytes() {
+  request_bytes_ = std::transform_reduce(requests_.begin(), requests_.end(), size_t{0}, std::plus(), get_request_bytes);
+  response_bytes_ =
+      std::transform_reduce(responses_.begin(), responses_.end(), size_t{0}, std::plus(), get_response_bytes);
 }
 
 void HttpMatcher::confirm_omitted_bodies() {
@@ -132,7 +163,7 @@ void HttpMatcher::skip_body_text() {
   while (body_end_sequence_number_ != TcpPositionRecord::kUnknown && !responses_.empty()) {
     HttpMessage& response = responses_.front();
     if (is_at_most(response.sequence_number, body_end_sequence_number_ - 1)) {
-      responses_.erase(responses_.begin());
+      take_oldest_response();
       has_skipped_body_text_ = true;
       continue;
     }
@@ -153,7 +184,7 @@ void HttpMatcher::match_messages(AnalyzerContext& context) {
   confirm_omitted_bodies();
   while (!requests_.empty() && !responses_.empty()) {
     const HttpMessage& request = requests_.front();
-    HttpMessage& response = responses_.front();
+    const HttpMessage& response = responses_.front();
     if (can_hide_response(response.preceding_loss, context)) {
       revoke_tentative_pairs(context);
     }
@@ -183,10 +214,10 @@ void HttpMatcher::match_messages(AnalyzerContext& context) {
     if (state_ == State::kAligned && request_kind == RequestKind::kOther) {
       body_end_sequence_number_ = response.body_end_sequence_number;
     }
-    complete_oldest_request(evidence, std::move(response.fields.bytes), context);
-    answered_sequence_number_ = response.acknowledgment_number;
+    HttpMessage answer = take_oldest_response();
+    complete_oldest_request(evidence, std::move(answer.fields.bytes), context);
+    answered_sequence_number_ = answer.acknowledgment_number;
     is_head_answered_ = request_kind == RequestKind::kHead;
-    responses_.erase(responses_.begin());
     skip_body_text();
     confirm_omitted_bodies();
   }
@@ -203,8 +234,7 @@ void HttpMatcher::discard_oldest_response(AnalyzerContext& context) {
       is_at_most(answered_sequence_number_, request.loss_sequence_number)) {
     ++surplus_response_count_;
   }
-  lose_alignment(context);
-  responses_.erase(responses_.begin());
+  release_oldest_response(context);
 }
 
 HttpMatcher::Evidence HttpMatcher::judge_oldest_request(const FlowDescription& flow) const {
@@ -220,7 +250,7 @@ HttpMatcher::Evidence HttpMatcher::judge_oldest_request(const FlowDescription& f
   if (request.preceding_loss == Loss::kNone) {
     return has_doubtful_event_ ? Evidence::kDoubtful : Evidence::kPlausible;
   }
-  if ((flow.flags & (FlowDescription::kHasPayload << flow.convert_direction(kToClient))) == 0) {
+  if (!flow.has_payload(flow.convert_direction(kToClient))) {
     return Evidence::kPlausible;  // The capture has only the client's direction.
   }
   // The response that would prove the request is missing.
@@ -389,10 +419,7 @@ void HttpMatcher::finish(const Ending& ending, AnalyzerContext& context) {
 }
 
 size_t HttpMatcher::get_buffered_bytes() const {
-  size_t size = request_bytes_;
-  for (const HttpMessage& response : responses_) {
-    size += sizeof response + response.fields.bytes.size();
-  }
+  size_t size = request_bytes_ + response_bytes_;
   for (const DelayedEvent& event : delayed_events_) {
     size +=
         sizeof event + std::max(event.request_fields.size(), HttpFields::kTypicalBytes) + event.response_fields.size();

@@ -9,12 +9,6 @@
 
 namespace eagerpipe {
 
-/// 0 if `end_ns` is not later.
-inline int64_t get_elapsed_ns(int64_t start_ns, int64_t end_ns) {
-  const uint64_t elapsed_ns = static_cast<uint64_t>(end_ns) - static_cast<uint64_t>(start_ns);
-  return end_ns > start_ns ? static_cast<int64_t>(std::min<uint64_t>(elapsed_ns, INT64_MAX)) : 0;
-}
-
 /// Where a request starts, which tells after a loss whether it can be text in a body. Snapshots store these values.
 enum class RequestStart : uint8_t {
   /// At the start of a segment whose sender has received more since its previous one.
@@ -98,6 +92,8 @@ class HttpMatcher {
   void refute_unverified_requests(AnalyzerContext& context);
   bool has_unverified_requests() const { return unverified_sequence_number_ != TcpPositionRecord::kUnknown; }
 
+  /// Ends the wait of the messages beyond kMaxWaitingCount.
+  void trim_queues(AnalyzerContext& context);
   void finish(const Ending& ending, AnalyzerContext& context);
 
   bool has_waiting_response() const { return !responses_.empty(); }
@@ -109,7 +105,7 @@ class HttpMatcher {
   /// Takes over the state of a version 1 snapshot.
   void restore_requests(std::list<HttpMessage> requests, uint32_t skipped_response_count) {
     requests_ = std::move(requests);
-    count_request_bytes();
+    count_message_bytes();
     skipped_response_count_ = skipped_response_count;
   }
 
@@ -117,7 +113,7 @@ class HttpMatcher {
   void serialize(Archive& archive, uint8_t version) {
     archive(requests_, responses_, delayed_events_, last_request_acknowledgment_, last_response_acknowledgment_,
             response_delay_ns_, skipped_response_count_, state_, has_pipelining_, has_unmatched_response_);
-    count_request_bytes();
+    count_message_bytes();
     if (version < 3) {
       response_delay_ns_ = 0;  // Version 2 had a time here.
       return;
@@ -169,7 +165,11 @@ class HttpMatcher {
     }
   };
 
-  void count_request_bytes();
+  void count_message_bytes();
+  /// Each ends the wait of the oldest message, whose other half may still come.
+  void release_oldest_request(AnalyzerContext& context);
+  void release_oldest_response(AnalyzerContext& context);
+  HttpMessage take_oldest_response();
   /// Withdraws the loss before each oldest message if the last pair shows that the announced body was not sent.
   void confirm_omitted_bodies();
   /// Removes the oldest responses if they are text in the body of the last pair, whose request came too late to tell
@@ -200,10 +200,11 @@ class HttpMatcher {
 
   /// Oldest first. Between calls, one of the first two is empty.
   std::list<HttpMessage> requests_;
-  std::vector<HttpMessage> responses_;
+  std::list<HttpMessage> responses_;
   std::vector<DelayedEvent> delayed_events_;
-  /// The memory of requests_.
+  /// The memory of requests_ and of responses_.
   size_t request_bytes_ = 0;
+  size_t response_bytes_ = 0;
   /// Of the last request that was completed, and of the last response that was added.
   int64_t last_request_acknowledgment_ = TcpPositionRecord::kUnknown;
   int64_t last_response_acknowledgment_ = TcpPositionRecord::kUnknown;

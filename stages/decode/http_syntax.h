@@ -12,9 +12,25 @@ namespace eagerpipe {
 inline constexpr std::string_view kSimpleHttpVersion = "HTTP/0.9";
 inline constexpr std::string_view kHttp1VersionPrefix = "HTTP/1.";
 
-/// Limits each queue of a connection. Requests whose responses the server has yet to send have the size limit instead.
+/// Limits each queue of a connection. Requests whose responses the server has yet to send have the size limit instead,
+/// and so have messages whose other half may only lag in the capture.
 inline constexpr size_t kMaxWaitingCount = 256;
 inline constexpr size_t kMaxPipelineBytes = 8U << 20;
+
+/// 0 if `end_ns` is not later.
+inline int64_t get_elapsed_ns(int64_t start_ns, int64_t end_ns) {
+  const uint64_t elapsed_ns = static_cast<uint64_t>(end_ns) - static_cast<uint64_t>(start_ns);
+  return end_ns > start_ns ? static_cast<int64_t>(std::min<uint64_t>(elapsed_ns, INT64_MAX)) : 0;
+}
+
+/// Whether the other half of a message from `time_ns` can still come, because the capture records a direction late.
+inline bool may_lag(int64_t time_ns, const AnalyzerContext& context) {
+  constexpr int64_t kMaxLagNs = 1'000'000'000;
+  // Every message of a one-way capture waits this long in vain.
+  constexpr int64_t kMaxOneWayLagNs = 250'000'000;
+  const bool is_two_way = context.flow.has_payload(kToServer) && context.flow.has_payload(kToClient);
+  return get_elapsed_ns(time_ns, context.time_ns) < (is_two_way ? kMaxLagNs : kMaxOneWayLagNs);
+}
 
 inline void append_inferred_boundary(Bytes& fields, ListedName<kInferredBoundaryNames> message_name) {
   append_field(fields, FieldId::kHttpInferredBoundary, message_name.text);

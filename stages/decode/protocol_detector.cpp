@@ -274,6 +274,23 @@ bool may_be_body_text(const FlowIdentity& flow, AppProtocol protocol) {
          protocol != get_line_protocol(flow.server_port);
 }
 
+bool starts_with_dialog_line(std::string_view text) {
+  std::string_view line = text.substr(0, text.find('\n') + 1);
+  // Only clients end their lines without CR.
+  const bool may_be_reply = line.ends_with("\r\n");
+  line = line.substr(0, line.find_first_of("\r\n"));
+  const std::string_view first = take_word(line);
+  const std::string_view second = take_word(line);
+  const std::string_view code = first.substr(0, first.find('-'));
+  const bool is_reply = (code.size() == 3 && parse_integer<uint16_t>(code)) || first.starts_with(':') ||
+                        is_one_of(first, {"+OK", "-ERR", "+", "*"}) || is_one_of(second, {"OK", "NO", "BAD"});
+  return (may_be_reply && is_reply) ||
+         is_one_of(first, {"APOP", "AUTH", "CAP",  "CAPA", "DATA", "DELE",   "EHLO", "FEAT",
+                           "HELO", "LIST", "MAIL", "NICK", "NOOP", "NOTICE", "OPTS", "PASS",
+                           "PING", "RCPT", "RETR", "STAT", "SYST", "TOP",    "UIDL", "USER"}) ||
+         is_one_of(second, {"APPEND", "AUTHENTICATE", "CAPABILITY", "FETCH", "ID", "LOGIN", "NOOP", "SELECT", "UID"});
+}
+
 bool PendingDetection::detect_tls_records(Direction direction, ByteView segment) {
   uint16_t& remaining_bytes = tls_record_bytes[direction];
   // An unconfirmed record must not hide one that starts this segment.

@@ -27,6 +27,9 @@ bool has_line_detection(AppProtocol protocol);
 /// Whether the signature of `protocol` is ordinary text, and the server's port does not confirm it.
 bool may_be_body_text(const FlowIdentity& flow, AppProtocol protocol);
 
+/// Whether `text` starts with a whole command or reply of a protocol for which may_be_body_text can be true.
+bool starts_with_dialog_line(std::string_view text);
+
 /// The state of a flow whose protocol is not yet detected: the first bytes of each direction.
 struct PendingDetection : AnalyzerDefaults {
   static constexpr size_t kMaxPrefixBytes = 64;

@@ -36,9 +36,7 @@ bool QuicAnalyzer::process(Direction direction, ByteView datagram, AnalyzerConte
   }
   while (const std::optional<QuicPacket> packet = take_quic_packet(datagram)) {
     if (const auto frames = packet->is_initial ? decrypt(*packet, context.scratch.quic_decryptor) : std::nullopt) {
-      if (std::exchange(direction, kToServer) != kToServer) {
-        context.flow.reverse_roles();
-      }
+      context.flow.set_roles(std::exchange(direction, kToServer) != kToServer);
       packet->version->has_google_frames ? read_google_frames(*frames, context.time_ns)
                                          : read_frames(*frames, context.time_ns);
       emit_client_hello_if_complete(context);

@@ -42,30 +42,36 @@ size_t find_pcap_header(ByteView record) {
   return record.size();
 }
 
-/// Whether the packet's sender put the file header at `header` there. Files are sent from a payload's start, but one
-/// that `is_later` than the packet, by more than clocks differ, cannot have existed then.
-bool is_sent_as_payload(const CapturedPacket& captured, const uint8_t* header, bool is_later) {
+enum class Verdict : uint8_t { kIntact, kAmbiguous, kCut };
+
+/// Judges whether the packet's sender put the file header at `header` there. Files are sent from a payload's start, but
+/// one that `is_later` than the packet, by more than clocks differ, cannot have existed then.
+Verdict judge_payload(const CapturedPacket& captured, const uint8_t* header, bool is_later) {
   constexpr size_t kUdpHeaderBytes = 8;
   DecodedPacket packet;
   if (decode_packet(captured.link_type, {captured.bytes, captured.wire_bytes}, packet) != DecodeStatus::kDecoded ||
       (packet.protocol != kTcp && packet.protocol != kUdp)) {
-    return false;
+    return Verdict::kCut;
   }
   const ByteView payload = packet.payload.get_captured();
   const uint8_t* const transport = packet.protocol == kTcp ? packet.tcp_header : payload.data() - kUdpHeaderBytes;
-  return (!is_later && (header == payload.data() || std::memcmp(header - 4, "\r\n\r\n", 4) == 0)) ||
-         has_valid_checksum(packet, {transport, std::to_address(payload.end())});
+  if (has_valid_checksum(packet, {transport, std::to_address(payload.end())})) {
+    return Verdict::kIntact;
+  }
+  const bool starts_payload = header == payload.data() || std::memcmp(header - 4, "\r\n\r\n", 4) == 0;
+  return starts_payload && !is_later ? Verdict::kAmbiguous : Verdict::kCut;
 }
 
-/// Whether the file whose header is at `index` continues after `record`.
-std::optional<bool> is_cut_at(const CaptureParser& parser, ByteView bytes, CaptureFramer::Record record, size_t index) {
+/// Judges whether the file whose header is at `index` continues after `record`.
+std::optional<Verdict> judge_inner_file(const CaptureParser& parser, ByteView bytes, CaptureFramer::Record record,
+                                        size_t index) {
   CaptureParser inner_parser;
   CapturedPacket last_inner;
   size_t end = index;
   while (end < record.size) {
     const CaptureFramer::Record inner = inner_parser.get_framer().measure(&bytes[end]);
     if ((inner.kind != Kind::kPcapHeader && inner.kind != Kind::kPcapPacket) || end + inner.size > record.size) {
-      return false;
+      return Verdict::kIntact;
     }
     inner_parser.parse(inner, &bytes[end], last_inner);
     end += inner.size;
@@ -74,7 +80,7 @@ std::optional<bool> is_cut_at(const CaptureParser& parser, ByteView bytes, Captu
   const CaptureFramer::Record next_if_intact = parser.get_framer().measure(next.data());
   const CaptureFramer::Record next_if_cut = inner_parser.get_framer().measure(next.data());
   if (next_if_intact.kind != Kind::kPcapPacket || !inner_parser.get_framer().is_plausible(next.data())) {
-    return false;
+    return Verdict::kIntact;
   }
   if (next.size() < std::max(next_if_intact.size, next_if_cut.size)) {
     return std::nullopt;
@@ -84,11 +90,13 @@ std::optional<bool> is_cut_at(const CaptureParser& parser, ByteView bytes, Captu
   const CapturedPacket if_cut = inner_parser.parse_pcap_packet(next.first(next_if_cut.size));
   // Any host can send such a packet, so only the next record can show that the link type or the format has changed.
   if (if_intact.link_type != if_cut.link_type) {
-    return !has_ip_header(if_intact) && has_ip_header(if_cut);
+    return !has_ip_header(if_intact) && has_ip_header(if_cut) ? Verdict::kCut : Verdict::kIntact;
   }
   if (parser.get_framer().get_format() != inner_parser.get_framer().get_format()) {
-    return !parser.get_framer().is_plausible(next.data()) || (!has_ip_header(if_intact) && has_ip_header(if_cut)) ||
-           (if_intact.time_ns < outer.time_ns - kMinRestartNs && if_cut.time_ns >= outer.time_ns);
+    const bool is_cut = !parser.get_framer().is_plausible(next.data()) ||
+                        (!has_ip_header(if_intact) && has_ip_header(if_cut)) ||
+                        (if_intact.time_ns < outer.time_ns - kMinRestartNs && if_cut.time_ns >= outer.time_ns);
+    return is_cut ? Verdict::kCut : Verdict::kIntact;
   }
   const int64_t inner_interval_ns = if_cut.time_ns - last_inner.time_ns;
   const bool continues_inner_file =
@@ -96,7 +104,7 @@ std::optional<bool> is_cut_at(const CaptureParser& parser, ByteView bytes, Captu
       (inner_interval_ns >= 0 && inner_interval_ns < kMaxOverlapNs + std::abs(if_intact.time_ns - outer.time_ns));
   const bool is_later =
       last_inner.time_ns != CapturedPacket::kNoTime && last_inner.time_ns - outer.time_ns >= kMaxOverlapNs;
-  return continues_inner_file && !is_sent_as_payload(outer, &bytes[index], is_later);
+  return continues_inner_file ? judge_payload(outer, &bytes[index], is_later) : Verdict::kIntact;
 }
 
 }  // namespace
@@ -107,15 +115,19 @@ bool has_ip_header(const CapturedPacket& captured) {
   return packet.ip_version != 0;
 }
 
-std::optional<size_t> find_aligned_cut(const CaptureParser& parser, ByteView bytes, CaptureFramer::Record record) {
+std::optional<AlignedCut> find_aligned_cut(const CaptureParser& parser, ByteView bytes, CaptureFramer::Record record) {
   const CaptureFramer& framer = parser.get_framer();
   const int64_t interval_ns = framer.get_pcap_time_ns(&bytes[record.size]) - framer.get_pcap_time_ns(bytes.data());
   if (interval_ns > 0 && interval_ns < kMinRestartNs) {
-    return record.size;
+    return AlignedCut{record.size};
   }
   const size_t index = find_pcap_header(bytes.first(record.size));
-  const std::optional<bool> is_cut = index < record.size ? is_cut_at(parser, bytes, record, index) : false;
-  return is_cut.has_value() ? std::optional(*is_cut ? index : record.size) : std::nullopt;
+  const std::optional<Verdict> verdict =
+      index < record.size ? judge_inner_file(parser, bytes, record, index) : Verdict::kIntact;
+  if (!verdict) {
+    return std::nullopt;
+  }
+  return AlignedCut{verdict == Verdict::kCut ? index : record.size, verdict == Verdict::kAmbiguous};
 }
 
 }  // namespace eagerpipe

@@ -23,6 +23,9 @@ enum class Anomaly : uint8_t {
   kFlowEvicted,
   kTimeOutlier,
   kFragmentUnverified,
+  kTcpUnverified,
+  kLatePacket,
+  kPossibleCut,
 };
 
 inline constexpr auto kAnomalyNames = std::to_array<std::string_view>({
@@ -41,6 +44,9 @@ inline constexpr auto kAnomalyNames = std::to_array<std::string_view>({
     "flow.evicted",
     "capture.time_outlier",
     "defrag.unverified",
+    "stream.unverified_overlap",
+    "capture.late_packet",
+    "capture.possible_cut",
 });
 
 }  // namespace eagerpipe

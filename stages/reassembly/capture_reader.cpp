@@ -123,13 +123,15 @@ CaptureReader::Decision CaptureReader::judge_record(ByteView bytes, Record recor
 
 CaptureReader::Decision CaptureReader::judge_aligned_record(ByteView bytes, Record record, InputState state) const {
   if (record.kind == Kind::kPcapPacket && bytes.size() >= record.size + kHeaderBytes) {
-    const std::optional<size_t> size = find_aligned_cut(parser_, bytes, record);
-    if (!size && state != InputState::kEnded) {
+    const std::optional<AlignedCut> cut = find_aligned_cut(parser_, bytes, record);
+    if (!cut && state != InputState::kEnded) {
       return {};
     }
-    if (size && *size < record.size) {
-      return {*size < get_framer().get_pcap_record_header_bytes() ? Action::kSkipCut : Action::kReadCut, *size, record};
+    if (cut && cut->index < record.size) {
+      return {cut->index < get_framer().get_pcap_record_header_bytes() ? Action::kSkipCut : Action::kReadCut,
+              cut->index, record};
     }
+    return {Action::kRead, record.size, record, cut && cut->is_ambiguous};
   }
   return {Action::kRead, record.size, record};
 }
@@ -243,6 +245,7 @@ void CaptureReader::apply_decision(Decision decision, ByteView bytes, Item& item
   item.bytes = bytes.first(decision.size);
   item.offset = offset_;
   item.record = decision.record;
+  item.may_be_cut = decision.may_be_cut;
   item.outcome.reset();
   item.damage.clear();
   if (decision.action != Action::kRead && (!is_searching_ || decision.action == Action::kReadCut)) [[unlikely]] {

@@ -39,6 +39,8 @@ class CaptureReader {
     CapturedPacket packet;
     /// Describes the damage that starts with this item, if any.
     std::string damage;
+    /// The packet may instead be cut, and end in the start of the next file.
+    bool may_be_cut = false;
 
     uint64_t get_end_offset() const { return offset + bytes.size(); }
   };
@@ -76,6 +78,7 @@ class CaptureReader {
     Action action = Action::kWait;
     size_t size = 0;
     CaptureFramer::Record record;
+    bool may_be_cut = false;
   };
 
   ByteView get_buffered() const { return ByteView(buffer_).subspan(buffer_start_); }

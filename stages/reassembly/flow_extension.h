@@ -45,7 +45,7 @@ struct FlowExtension {
   std::vector<CandidateSegment> early_segments;
   /// A direction's payload, while it is longer than its hash's partial block and shorter than the entropy sample.
   std::array<Bytes, 2> leading_bytes;
-  /// The last bytes before a TCP direction's next one, until they are acknowledged.
+  /// The last bytes before a TCP direction's next one, until most of them are acknowledged.
   std::array<Bytes, 2> unacknowledged_bytes;
   std::optional<LargeSizes> large_sizes;
 

@@ -53,8 +53,9 @@ FlowTracker::FlowTracker(const StreamInfo& stream, StreamContext& context)
 
 template <class Change>
 void FlowTracker::change_flow(Flow& flow, Change change) {
-  tcp_.set_keeps_unacknowledged_bytes(extension_bytes_ < context_.get_settings().max_state_bytes / 16);
-  extension_bytes_ -= flow.get_extension_bytes();
+  const size_t own_bytes = flow.get_extension_bytes();
+  tcp_.limit_unacknowledged_bytes(extension_bytes_, own_bytes);
+  extension_bytes_ -= own_bytes;
   flows_.change_flow(flow, change);
   if (const size_t size = flow.get_extension_bytes(); size > 0) {
     extension_bytes_ += size;
@@ -67,6 +68,11 @@ void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& or
   const auto ports = get_key_ports(packet);
   const uint8_t source_index = get_source_index(packet, ports);
   const FlowKey key = make_flow_key(packet, ports, source_index);
+  // Its flow may have been reported as idle.
+  if (context_.get_time_ns() - time_ns >= kCaptureReorderingNs && timeout_clock_ns_ > 0 &&
+      time_ns < context_.convert_clock_to_time(timeout_clock_ns_)) [[unlikely]] {
+    context_.count_anomaly(Anomaly::kLatePacket);
+  }
 
   Flow* const found = flows_.find(key, source_index, packet);
   Flow& flow = found == nullptr ? create_flow(key, source_index, packet, time_ns) : *found;
@@ -178,7 +184,9 @@ bool FlowTracker::add_beside_early_segments(Flow& flow, uint8_t source_index, co
   while (flow.has_early_segments()) {
     std::vector<CandidateSegment>& segments = flow.extension->early_segments;
     const bool is_early = source_index == segments.front().source_index;
-    if (std::abs(time_ns - segments.front().time_ns) >= kCaptureReorderingNs ||
+    const bool has_spare_memory = extension_bytes_ < context_.get_settings().max_state_bytes / 8;
+    if (std::abs(time_ns - segments.front().time_ns) >=
+            (has_spare_memory ? kMaxDirectionLagNs : kCaptureReorderingNs) ||
         segments.size() >= kMaxEarlySegmentCount ||
         flow.get_extension_bytes() > context_.get_settings().get_max_held_bytes() ||
         (!is_early && answers_next_connection(flow, segments.front(), packet))) {
@@ -381,11 +389,13 @@ std::unique_ptr<Flow> FlowTracker::pop_timer() {
 
 void FlowTracker::fire_timer() {
   std::unique_ptr<Flow> flow = pop_timer();
-  while (flow->has_early_segments() && context_.get_clock_ns() - flow->last_packet_clock_ns >= kCaptureReorderingNs)
+  while (flow->has_early_segments() &&
+         context_.get_clock_ns() >= std::min(get_deadline_ns(*flow), flow->last_packet_clock_ns + kMaxDirectionLagNs))
       [[unlikely]] {
     change_flow(*flow, [&] { release_early_segments(*flow); });
   }
   if (get_deadline_ns(*flow) <= context_.get_clock_ns()) {
+    timeout_clock_ns_ = get_deadline_ns(*flow);
     remove_flow(std::move(flow), FlowEndReason::kTimeout);
   } else {
     change_flow(*flow, [&] { tcp_.skip_lost_bytes(*flow); });
@@ -404,6 +414,7 @@ void FlowTracker::save(ByteWriter& writer) const {
     writer.write(&order, sizeof order);
     timer.flow->save(writer);
   }
+  writer(timeout_clock_ns_);
 }
 
 void FlowTracker::load(ByteReader& reader, uint8_t version) {
@@ -430,6 +441,9 @@ void FlowTracker::load(ByteReader& reader, uint8_t version) {
     }
     tcp_.add_restored_flow(*timer.flow);
     extension_bytes_ += timer.flow->get_extension_bytes();
+  }
+  if (version >= 4) {
+    reader(timeout_clock_ns_);
   }
   if (!std::is_heap(timers_.begin(), timers_.end(), std::greater())) {
     throw FormatError("the flow timers are out of order");

@@ -107,6 +107,8 @@ class FlowTracker {
   uint64_t first_flow_id_;
   uint64_t started_flow_count_ = 0;
   uint64_t timer_count_ = 0;
+  /// When the last flow timed out, or 0.
+  uint64_t timeout_clock_ns_ = 0;
 };
 
 }  // namespace eagerpipe

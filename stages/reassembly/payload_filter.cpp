@@ -6,6 +6,7 @@
 
 #include "stages/events/proxy_header.h"
 #include "stages/events/quic_version.h"
+#include "stages/events/text.h"
 #include "stages/events/tls_limits.h"
 #include "stages/reassembly/byte_order.h"
 
@@ -37,12 +38,6 @@ uint64_t get_encrypted_prefix_bytes(ByteView bytes) {
       bytes.size() >= 9 ? load_big_endian<uint32_t>(&bytes[5]) & 0xffffff : kMaxClientHelloBytes;
   // Two of them, and as much as a third for their record headers.
   return std::max(kClientHelloPrefixBytes, 3 * std::min<uint64_t>(hello_bytes, kMaxClientHelloBytes));
-}
-
-/// `name` is lowercase letters and punctuation.
-bool has_field_name(std::string_view line, std::string_view name) {
-  return line.size() >= name.size() && std::equal(name.begin(), name.end(), line.begin(),
-                                                  [](char left, char right) { return left == (right | 0x20); });
 }
 
 std::optional<uint64_t> parse_content_length(std::string_view value) {
@@ -79,7 +74,7 @@ bool is_regular_request_line(std::string_view line) {
   const size_t method_bytes = line.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ");
   return method_bytes >= 3 && method_bytes <= 20 && method_bytes + 10 < line.size() && line[method_bytes] == ' ' &&
          line.find_first_of(" \t\r", method_bytes + 1) == line.size() - 9 &&
-         line.substr(line.size() - 8).starts_with(kHttpVersion);
+         line.substr(line.size() - 8).starts_with(kHttpVersion) && line.back() >= '0' && line.back() <= '9';
 }
 
 struct HttpFraming {
@@ -103,10 +98,10 @@ std::optional<HttpFraming> parse_http_framing(std::string_view text) {
   std::optional<uint64_t> body_bytes;
   for (auto line = take_line(rest); line != ""; line = take_line(rest)) {
     // A client need not send a body for which it expects a 100 response.
-    if (!line || has_field_name(*line, "transfer-encoding") || has_field_name(*line, "expect:")) {
+    if (!line || starts_with_ignoring_case(*line, "transfer-encoding") || starts_with_ignoring_case(*line, "expect:")) {
       return std::nullopt;
     }
-    if (has_field_name(*line, kContentLength)) {
+    if (starts_with_ignoring_case(*line, kContentLength)) {
       const bool is_repeated = body_bytes.has_value();
       body_bytes = parse_content_length(line->substr(kContentLength.size()));
       if (is_repeated || !body_bytes) {
@@ -147,6 +142,14 @@ size_t TcpPayloadFilter::start_message(ByteView bytes) {
   body_bytes_ = framing->body_bytes;
   boundary_ += framing->head_bytes + (framing->is_response ? 0 : framing->body_bytes);
   return framing->head_bytes;
+}
+
+void TcpPayloadFilter::observe_peer(ByteView bytes) {
+  // The decoder expects no body in a response to HEAD, so it searches the bytes after that head whatever they are.
+  if ((mode_ == Mode::kMessages || mode_ == Mode::kPossibleResponseBody) &&
+      to_text(bytes).find("HEAD ") != std::string_view::npos) {
+    mode_ = Mode::kEverything;
+  }
 }
 
 ByteView TcpPayloadFilter::select_part(uint64_t offset, ByteView bytes) {

@@ -15,6 +15,9 @@ class TcpPayloadFilter {
     return omits(offset, bytes.size()) ? ByteView() : select_part(offset, bytes);
   }
 
+  /// `bytes` are forwarded in the opposite direction.
+  void observe_peer(ByteView bytes);
+
  private:
   enum class Mode : uint8_t {
     /// Bytes before the boundary are an HTTP body. A message or the direction starts at the boundary.

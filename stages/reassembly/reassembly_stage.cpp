@@ -156,6 +156,9 @@ class ReassemblyProcessor final : public StreamProcessor {
     } else if (item.outcome && item.record.kind != CaptureFramer::Kind::kPcapngBlock) {
       file_packet_count_ = 0;
     }
+    if (item.may_be_cut) [[unlikely]] {
+      context_.count_anomaly(Anomaly::kPossibleCut);
+    }
     if (!item.damage.empty()) [[unlikely]] {
       emit_error(item.damage);
     }

@@ -51,32 +51,32 @@ void StreamContext::observe_late_time(int64_t time_ns) {
 }
 
 void StreamContext::count_anomaly(Anomaly anomaly, uint64_t count) {
-  anomaly_counts_[static_cast<size_t>(anomaly)] += count;
+  const auto index = static_cast<size_t>(anomaly);
+  anomaly_counts_.resize(std::max(anomaly_counts_.size(), index + 1));
+  anomaly_counts_[index] += count;
   anomaly_deadline_ns_ = std::min(anomaly_deadline_ns_, clock_ns_ + kAnomalyIntervalNs);
 }
 
 void StreamContext::emit_anomalies() {
   for (size_t index = 0; index < anomaly_counts_.size(); ++index) {
-    if (const uint64_t count = std::exchange(anomaly_counts_[index], 0); count > 0) {
+    if (const uint64_t count = anomaly_counts_[index]; count > 0) {
       emit(AnomalyRecord{time_ns_, count}, to_bytes(kAnomalyNames[index]));
     }
   }
+  anomaly_counts_ = std::vector<uint64_t>();
   anomaly_deadline_ns_ = UINT64_MAX;
 }
 
 void StreamContext::save(ByteWriter& writer) const {
-  writer(time_ns_, clock_ns_, anomaly_deadline_ns_, late_packet_count_);
-  const auto last = std::find_if(anomaly_counts_.rbegin(), anomaly_counts_.rend(), [](uint64_t n) { return n > 0; });
-  writer(std::vector<uint64_t>(anomaly_counts_.begin(), last.base()));
+  writer(time_ns_, clock_ns_, anomaly_deadline_ns_, late_packet_count_, anomaly_counts_);
 }
 
 void StreamContext::load(ByteReader& reader) {
-  std::vector<uint64_t> counts;
-  reader(time_ns_, clock_ns_, anomaly_deadline_ns_, late_packet_count_, counts);
-  if (time_ns_ < 0 || time_ns_ > kMaxTimeNs || clock_ns_ > kMaxClockNs || counts.size() > anomaly_counts_.size()) {
+  reader(time_ns_, clock_ns_, anomaly_deadline_ns_, late_packet_count_, anomaly_counts_);
+  if (time_ns_ < 0 || time_ns_ > kMaxTimeNs || clock_ns_ > kMaxClockNs ||
+      anomaly_counts_.size() > kAnomalyNames.size()) {
     throw FormatError("the packet time or the number of anomaly counters is out of range");
   }
-  std::ranges::copy(counts, anomaly_counts_.begin());
 }
 
 }  // namespace eagerpipe

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <array>
 #include <utility>
+#include <vector>
 
 #include "eagerpipe/records.h"
 #include "eagerpipe/serialization.h"
@@ -117,7 +117,8 @@ class StreamContext {
   uint32_t undecoded_packet_count_ = 0;
   Bytes backlog_;
   size_t drained_bytes_ = 0;
-  std::array<uint64_t, kAnomalyNames.size()> anomaly_counts_{};
+  /// Indexed by Anomaly, up to the last one that has occurred.
+  std::vector<uint64_t> anomaly_counts_;
 };
 
 }  // namespace eagerpipe

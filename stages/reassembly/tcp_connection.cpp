@@ -120,7 +120,7 @@ CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candi
   }
   if (deviation <= kMaxSequenceDistance) {
     const bool may_lag = is_reply && is_syn && !answers_own_syn(flow, held_direction, held) &&
-                         std::abs(time_ns - candidate.time_ns) < kCaptureReorderingNs;
+                         std::abs(time_ns - candidate.time_ns) < kMaxDirectionLagNs;
     return is_current && (packet.tcp_flags & kSyn) == 0 && !may_lag ? kRejected : kUndecided;
   }
   // Stray segments come in runs, so only a reply confirms one.
@@ -159,8 +159,12 @@ bool choose_start(Flow& flow, Direction direction, const DecodedPacket& packet) 
   const bool is_one_byte_early = has_position(flow, direction) && distance == -1;
   const bool may_be_data =
       tcp.is_started != 0 ? tcp.may_be_padded == 0 : has_position(flow, direction) && distance == 0;
-  const bool has_no_data = !has_seen_syn && (packet.tcp_flags & (kFin | kPsh)) == 0 &&
-                           (packet.may_have_padding_only() ? is_one_byte_early || (size > 0 && !may_be_data)
+  const bool may_be_keep_alive = !has_seen_syn && (packet.tcp_flags & (kFin | kPsh)) == 0;
+  if (may_be_keep_alive && size == 1 && tcp.is_started == 0 && !may_be_data) {
+    flow.counters.directions[direction].has_inferred_first_byte = 1;
+  }
+  const bool has_no_data =
+      may_be_keep_alive && (packet.may_have_padding_only() ? is_one_byte_early || (size == 1 && !may_be_data)
                                                            : size == 1 && is_one_byte_early && tcp.is_started != 0);
   const uint32_t skipped_bytes = has_no_data && (is_one_byte_early || size == 1) ? 1 : 0;
   distance += skipped_bytes;

@@ -7,6 +7,8 @@ namespace eagerpipe {
 
 /// A tap with several queues can record one direction later than the other, but not by this much.
 inline constexpr int64_t kCaptureReorderingNs = kSecondNs;
+/// If each direction comes from another tap, their clocks can differ by seconds. A closed flow waits as long.
+inline constexpr int64_t kMaxDirectionLagNs = 30 * kSecondNs;
 
 inline uint32_t get_data_sequence(const DecodedPacket& packet) {
   return packet.sequence_number + ((packet.tcp_flags & kSyn) != 0 ? 1 : 0);
@@ -43,8 +45,8 @@ CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candi
 /// current one.
 bool answers_next_connection(const Flow& flow, const CandidateSegment& first, const DecodedPacket& packet);
 
-/// Until the direction has data, sets the sequence number of its offset 0. Returns false for a keep-alive or
-/// padding before that.
+/// Until the direction has data, sets the sequence number of its offset 0. Returns false for a keep-alive
+/// before that.
 bool choose_start(Flow& flow, Direction direction, const DecodedPacket& packet);
 
 /// `packet` has the RST flag.

@@ -47,7 +47,9 @@ struct TcpDirection {
   uint16_t may_be_padded : 1 = 0;
   /// No packet contradicts the last FIN. `sent` is then its position.
   uint16_t has_fin : 1 = 0;
-  uint16_t has_data_after_reset : 10 = 0;
+  uint16_t has_data_after_reset : 1 = 0;
+  /// Bytes before FlowExtension::unacknowledged_bytes are not acknowledged either.
+  uint16_t has_discarded_bytes : 9 = 0;
   PositionClaim acknowledged;
   PositionClaim sent;
   /// The end of the last PayloadRecord.

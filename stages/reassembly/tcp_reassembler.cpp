@@ -15,7 +15,7 @@ constexpr size_t kMaxPayloadRecordBytes = 64U << 10;
 /// Padded acknowledgments do not advance the sequence number, so a longer run of such segments is data.
 constexpr size_t kMaxPaddingRunLength = 16;
 
-/// Of a direction's unacknowledged bytes, at least this many and at most twice as many are kept.
+/// A direction whose unacknowledged bytes exceed their limit keeps this many.
 constexpr size_t kMinComparedBytes = 4096;
 
 using Arrival = SegmentBuffer::Arrival;
@@ -55,31 +55,67 @@ uint64_t get_acknowledged_offset(const Flow& flow, Direction direction) {
   return flow.get_next_offset(direction) + flow.tcp[direction].acknowledged.get_believed_bytes();
 }
 
-/// Keeps only the last `size` bytes.
+ByteView get_unacknowledged_bytes(const Flow& flow, Direction direction) {
+  return flow.extension ? ByteView(flow.extension->unacknowledged_bytes[direction]) : ByteView();
+}
+
+/// Keeps only the last `size` bytes, which are at most all.
 void trim_unacknowledged_bytes(Flow& flow, Direction direction, size_t size) {
-  if (flow.extension) {
-    if (Bytes& bytes = flow.extension->unacknowledged_bytes[direction]; bytes.size() > size) {
-      bytes = Bytes(bytes.end() - static_cast<ptrdiff_t>(size), bytes.end());
-    }
+  if (const ByteView kept = get_unacknowledged_bytes(flow, direction); size < kept.size()) {
+    flow.extension->unacknowledged_bytes[direction] = Bytes(kept.end() - static_cast<ptrdiff_t>(size), kept.end());
   }
 }
 
-void keep_unacknowledged_bytes(Flow& flow, Direction direction, ByteView bytes) {
-  Bytes& kept = flow.ensure_extension().unacknowledged_bytes[direction];
-  if (kept.size() + bytes.size() > 2 * kMinComparedBytes) {
+/// All but the direction's last `remaining_bytes` are acknowledged.
+void acknowledge_bytes(Flow& flow, Direction direction, size_t remaining_bytes) {
+  const size_t kept_bytes = get_unacknowledged_bytes(flow, direction).size();
+  flow.tcp[direction].has_discarded_bytes &= remaining_bytes > kept_bytes ? 1 : 0;
+  if (remaining_bytes <= kept_bytes / 2) {  // A copy at each acknowledgment would take quadratic time.
+    trim_unacknowledged_bytes(flow, direction, remaining_bytes);
+  }
+}
+
+/// Like trim_unacknowledged_bytes, for bytes that a retransmission can still replace.
+void discard_unacknowledged_bytes(Flow& flow, Direction direction, size_t size) {
+  trim_unacknowledged_bytes(flow, direction, size);
+  flow.tcp[direction].has_discarded_bytes = 1;
+}
+
+void keep_unacknowledged_bytes(Flow& flow, Direction direction, ByteView bytes, size_t max_bytes) {
+  if (get_unacknowledged_bytes(flow, direction).size() + bytes.size() > max_bytes) {
     bytes = bytes.last(std::min(bytes.size(), kMinComparedBytes));
-    kept.erase(kept.begin(), kept.end() - static_cast<ptrdiff_t>(kMinComparedBytes - bytes.size()));
+    discard_unacknowledged_bytes(flow, direction, kMinComparedBytes - bytes.size());
   }
-  append_bytes(kept, bytes);
+  append_bytes(flow.ensure_extension().unacknowledged_bytes[direction], bytes);
 }
 
-/// Whether `bytes`, which start `repeated_bytes` before the direction's next byte, differ from unacknowledged ones.
-bool differs_from_unacknowledged_bytes(const Flow& flow, Direction direction, ByteView bytes, size_t repeated_bytes) {
-  ByteView kept = flow.extension ? ByteView(flow.extension->unacknowledged_bytes[direction]) : ByteView();
+/// Compares `bytes`, which start `repeated_bytes` before the direction's next byte, with the unacknowledged ones.
+std::optional<Anomaly> verify_retransmission(const Flow& flow, Direction direction, ByteView bytes,
+                                             size_t repeated_bytes) {
+  ByteView kept = get_unacknowledged_bytes(flow, direction);
+  const bool is_unverified =
+      flow.tcp[direction].has_discarded_bytes != 0 && repeated_bytes > kept.size() && !bytes.empty();
   kept = kept.last(std::min(kept.size(), repeated_bytes));
   bytes = bytes.subspan(std::min(bytes.size(), repeated_bytes - kept.size()));
   const size_t size = std::min(kept.size(), bytes.size());
-  return !std::ranges::equal(kept.first(size), bytes.first(size));
+  if (!std::ranges::equal(kept.first(size), bytes.first(size))) {
+    return Anomaly::kTcpConflict;
+  }
+  return is_unverified ? std::optional(Anomaly::kTcpUnverified) : std::nullopt;
+}
+
+/// Whether `packet` shows that the direction's only bytes so far, which may be padding, are not at its start.
+bool displaces_possible_padding(const Flow& flow, Direction direction, const DecodedPacket& packet) {
+  const auto& buffer = flow.out_of_order[direction];
+  if (!buffer || flow.get_next_offset(direction) > 0 || buffer->get_segments().size() != 1 ||
+      (flow.counters.directions[direction].tcp_flags & kSyn) != 0) {
+    return false;
+  }
+  const auto& [offset, segment] = *buffer->get_segments().begin();
+  const int64_t distance = get_distance(flow, direction, get_data_sequence(packet));
+  return offset == 0 && segment.arrival.validity == Validity::kPossiblePadding &&
+         (std::abs(distance) > kMaxSequenceDistance || (distance > 0 && distance < segment.size) ||
+          (distance < 0 && packet.payload.get_size() > 0));
 }
 
 /// Whether the first buffered segment, which follows an unacknowledged hole, is not the sender's.
@@ -172,6 +208,7 @@ void TcpReassembler::deliver(Flow& flow, Direction direction, PacketBytes bytes,
       }
       emit_payload(flow, direction, selected, time_ns, context_);
       tcp.forwarded_offset = selected_offset + selected.size();
+      flow.tcp[get_opposite(direction)].filter.observe_peer(selected);
     }
     flow.count_payload(direction, bytes.get_captured(), context_);
   }
@@ -179,11 +216,21 @@ void TcpReassembler::deliver(Flow& flow, Direction direction, PacketBytes bytes,
   const bool is_acknowledged = std::cmp_greater_equal(tcp.acknowledged.get_believed_bytes(), bytes.get_size());
   tcp.shift_claims(static_cast<int64_t>(bytes.get_size()));
   tcp.has_fin &= tcp.sent.lead_bytes > 0 ? 1 : 0;
-  if (bytes.get_missing_bytes() == 0 && !is_acknowledged && keeps_unacknowledged_bytes_) {
-    keep_unacknowledged_bytes(flow, direction, bytes.get_captured());
+  if (is_acknowledged) {
+    acknowledge_bytes(flow, direction, 0);
+  } else if (bytes.get_missing_bytes() == 0 && max_unacknowledged_bytes_ > 0) {
+    keep_unacknowledged_bytes(flow, direction, bytes.get_captured(), max_unacknowledged_bytes_);
   } else {
-    trim_unacknowledged_bytes(flow, direction, 0);
+    discard_unacknowledged_bytes(flow, direction, 0);
   }
+}
+
+void TcpReassembler::limit_unacknowledged_bytes(size_t extension_bytes, size_t own_extension_bytes) {
+  // They enlarge each checkpoint, and a one-way capture acknowledges nothing, so whole windows get a small share.
+  const uint64_t max_state_bytes = context_.get_settings().max_state_bytes;
+  const uint64_t share_bytes = max_state_bytes / 512;
+  const uint64_t free_bytes = share_bytes - std::min(share_bytes, extension_bytes - own_extension_bytes);
+  max_unacknowledged_bytes_ = extension_bytes < max_state_bytes / 16 ? std::max(free_bytes, 2 * kMinComparedBytes) : 0;
 }
 
 void TcpReassembler::add_segment(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns,
@@ -199,9 +246,13 @@ void TcpReassembler::add_segment(Flow& flow, Direction direction, const DecodedP
       return;
     }
     const int64_t distance = get_distance(flow, get_opposite(direction), packet.acknowledgment_number);
-    trim_unacknowledged_bytes(flow, get_opposite(direction), std::max<int64_t>(-distance, 0));
+    acknowledge_bytes(flow, get_opposite(direction), std::max<int64_t>(-distance, 0));
   }
   TcpDirection& tcp = flow.tcp[direction];
+  if (displaces_possible_padding(flow, direction, packet)) [[unlikely]] {
+    take_first_segment(*flow.out_of_order[direction]);
+    flow.out_of_order[direction].reset();
+  }
   if (!flow.has_received_data(direction)) {
     if (!choose_start(flow, direction, packet)) {
       tcp.may_be_padded |= size > 1 ? 1 : 0;
@@ -238,9 +289,10 @@ void TcpReassembler::add_segment(Flow& flow, Direction direction, const DecodedP
   const bool is_keep_alive = size == 1 && repeated_bytes == 1;
   if (static_cast<uint64_t>(repeated_bytes) > next_offset + 1) {
     count_stray_segment(packet);
-  } else if (validity == Validity::kValid && !is_keep_alive &&
-             differs_from_unacknowledged_bytes(flow, direction, packet.payload.get_captured(), repeated_bytes)) {
-    context_.count_anomaly(Anomaly::kTcpConflict);
+  } else if (validity == Validity::kValid && !is_keep_alive) {
+    if (const auto anomaly = verify_retransmission(flow, direction, packet.payload.get_captured(), repeated_bytes)) {
+      context_.count_anomaly(*anomaly);
+    }
   }
   if (repeated_bytes < size &&
       buffer_segment(flow, direction, offset, packet.payload.skip(repeated_bytes), get_arrival()) &&
@@ -349,6 +401,7 @@ void TcpReassembler::release_segments(Flow& flow, Direction direction, bool is_f
       }
       flow.counters.directions[direction].gap_bytes += hole_bytes;
       flow.tcp[direction].has_lost_segment = 1;
+      is_acknowledged ? acknowledge_bytes(flow, direction, 0) : discard_unacknowledged_bytes(flow, direction, 0);
       flow.tcp[direction].shift_claims(static_cast<int64_t>(hole_bytes));
     }
     const SegmentBuffer::Segment segment = take_first_segment(*buffer);

@@ -20,8 +20,9 @@ class TcpReassembler {
   /// For a segment that does not fit its flow's sequence numbers.
   void count_stray_segment(const DecodedPacket& packet);
 
-  /// Delivered bytes are kept until their acknowledgment, to detect a retransmission that differs. That needs memory.
-  void set_keeps_unacknowledged_bytes(bool is_enabled) { keeps_unacknowledged_bytes_ = is_enabled; }
+  /// Delivered bytes are kept until their acknowledgment, to detect a retransmission that differs. Sets their limit
+  /// from the memory of the extensions: that of all flows, and that of the flow to be changed.
+  void limit_unacknowledged_bytes(size_t extension_bytes, size_t own_extension_bytes);
 
   /// Skips the holes that the receiver acknowledged and that the capture has not filled in time.
   void skip_lost_bytes(Flow& flow) {
@@ -58,7 +59,8 @@ class TcpReassembler {
 
   StreamContext& context_;
   uint32_t buffered_bytes_ = 0;
-  bool keeps_unacknowledged_bytes_ = true;
+  /// For one direction.
+  uint32_t max_unacknowledged_bytes_ = 0;
 };
 
 /// Emits `bytes` as one PayloadRecord or, above the size of the largest IP datagram, as several. In a TCP flow, they

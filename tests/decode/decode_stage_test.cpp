@@ -159,5 +159,41 @@ TEST(DecodeStage, ReadsTheFramesOfGoogleQuicVersions) {
   }
 }
 
+struct TaggedDatagram {
+  uint16_t vlan_id = 0;
+  std::string payload;
+  double delay_s = 0;
+};
+
+size_t count_datagram_events(FlowIdentity identity, const std::vector<TaggedDatagram>& datagrams,
+                             const std::string& event_type = "dns") {
+  RecordScript script;
+  for (const TaggedDatagram& datagram : datagrams) {
+    identity.vlan_ids[0] = datagram.vlan_id;
+    script.advance_time(datagram.delay_s);
+    script.add_payload(script.start_flow(identity), kToServer, datagram.payload);
+  }
+  return select_events(AnalysisPipeline().run(script), event_type).size();
+}
+
+TEST(DecodeStage, MirroredDatagramGivesOneEvent) {
+  const std::string query = make_dns_query("a.test");
+  EXPECT_EQ(count_datagram_events(make_identity(kUdp, 53), {{10, query}, {20, query}}), 1U);
+  const std::string initial = QuicInitial().protect(make_crypto_frame(0, make_client_hello("a.test")));
+  EXPECT_EQ(count_datagram_events(make_identity(kUdp, 443), {{10, initial}, {20, initial}, {0, initial}}, "quic"), 1U);
+}
+
+TEST(DecodeStage, DatagramThatMayBeNoCopyHasItsOwnEvent) {
+  const FlowIdentity identity = make_identity(kUdp, 53);
+  const std::string query = make_dns_query("a.test");
+  const std::string query_without_id = "\0\0"s + query.substr(2);
+  EXPECT_EQ(count_datagram_events(identity, {{10, query}, {20, query}, {10, query, 0.2}, {20, query}}), 2U);
+  EXPECT_EQ(count_datagram_events(identity, {{10, query}, {20, query, 1}}), 2U);
+  EXPECT_EQ(count_datagram_events(identity, {{10, query}, {20, make_dns_query("a.test", 28)}}), 2U);
+  EXPECT_EQ(count_datagram_events(identity, {{10, query_without_id}, {20, query_without_id}}), 2U);
+  EXPECT_EQ(count_datagram_events(make_identity(kUdp, 5355, "10.0.0.1", "224.0.0.252"), {{10, query}, {20, query}}),
+            2U);
+}
+
 }  // namespace
 }  // namespace eagerpipe

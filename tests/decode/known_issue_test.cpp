@@ -21,17 +21,6 @@ TEST(KnownIssue, BodyAfterALostExchangeGivesNoEvent) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 0U), "Which is: 1");
 }
 
-TEST(KnownIssue, MirroredDatagramGivesOneEvent) {
-  RecordScript script;
-  for (const uint16_t vlan_id : {10, 20}) {
-    FlowIdentity identity = make_identity(kUdp, 53);
-    identity.vlan_ids[0] = vlan_id;
-    script.add_payload(script.start_flow(identity), kToServer, make_dns_query("a.test"));
-  }
-  const Events events = select_events(AnalysisPipeline().run(script), "dns");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 1U), "Which is: 2");
-}
-
 TEST(KnownIssue, ServerOfAnUnknownProtocolIsFoundWithoutTheHandshake) {
   FlowScript flow(kTcp, 50000);
   flow.frames.clear();

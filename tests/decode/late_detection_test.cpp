@@ -1,6 +1,7 @@
 // Protocols and messages that the first bytes of a flow do not identify.
 #include <gtest/gtest-spi.h>
 
+#include "tests/decode/capture_script.h"
 #include "tests/decode/conversation.h"
 #include "tests/decode/http_messages.h"
 
@@ -218,13 +219,33 @@ TEST(LateDetection, TakesALaterSegmentForTlsOnlyIfItsRecordEndsAtABoundary) {
   EXPECT_EQ(detect_protocol("12345678\x17\3\3\x40\0 and more data"s), "tls");
 }
 
-// A known issue: any payload of the peer confirms the protocol that the body's text suggests.
 TEST(LateDetection, RequestAfterBodyTextAndASplitHead) {
   FlowIdentity identity = make_identity(kTcp, 4444);
   identity.is_midstream = 1;
-  const Events events = decode_flow(
-      identity, make_segments({">user guide\n", "<HT", "<TP/1.1 204 No Content\r\n\r\n", ">" + make_request("GET /")}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(select_events(events, "http").size(), 1), "select_events");
+  for (std::vector<std::string> messages :
+       std::vector<std::vector<std::string>>{{">user guide\n", "<HT", "<TP/1.1 204 No Content\r\n\r\n"},
+                                             {">user guide\n", "<the body after a lost head\r\n"},
+                                             {">user guide\n", "<200 rows after a lost head\n"},
+                                             {"<the end of a body", ">user guide\n", ">list of chapters\n"},
+                                             {"<+OK is the reply\r\n", ">GE", ">T /split HTTP/1.1\r\n\r\n"}}) {
+    messages.push_back(">" + make_request("GET /"));
+    const Events events = decode_flow(identity, make_segments(messages));
+    EXPECT_EQ(select_events(events, "http").size(), 1) << messages[1];
+    EXPECT_EQ(collect_values(events, "flow", "/app_proto"), R"(["http"])"_json) << messages[1];
+  }
+}
+
+TEST(LateDetection, LineOfThePeerConfirmsADialogThatLaterQuotesHttp) {
+  FlowIdentity identity = make_identity(kTcp, 4444);
+  identity.is_midstream = 1;
+  const std::string quote = make_request("GET /");
+  for (const auto& [protocol, messages] : std::vector<std::pair<std::string, std::vector<std::string>>>{
+           {"smtp", {">EHLO a\r\n", "<250-a.test\r\n", ">DATA\r\n", ">" + quote}},
+           {"pop3", {"<+OK 2 messages\r\n", ">retr 1\n", "<" + make_response(200)}},
+           {"imap", {"<* OK Still here\r\n", ">a7 APPEND a {40+}\r\n", ">" + quote}},
+           {"irc", {">NICK bot\n", "<:irc.test 001 bot\r\n", ">" + quote}}}) {
+    EXPECT_EQ(collect_values(decode_flow(identity, make_segments(messages)), "flow", "/app_proto")[0], protocol);
+  }
 }
 
 TEST(LateDetection, KeepsTheProtocolOfADialogWithoutItsHandshake) {
@@ -239,6 +260,43 @@ TEST(LateDetection, KeepsTheProtocolOfADialogWithoutItsHandshake) {
     EXPECT_EQ(collect_values(events, "flow", "/app_proto")[0], protocol);
     EXPECT_EQ(select_events(events, "login").size(), protocol == "irc" ? 0U : 1U) << protocol;
   }
+}
+
+nlohmann::json collect_flow_values(const testing::Frames& frames, const std::string& path) {
+  return collect_values(testing::analyze_capture(testing::encode_pcap(frames)), "flow", path);
+}
+
+TEST(LateDetection, MarksRolesThatNeitherAHandshakeNorTheContentShows) {
+  for (const auto& [protocol, has_handshake, payload, expected] :
+       std::vector<std::tuple<uint8_t, bool, std::string, nlohmann::json>>{
+           {kTcp, false, "notification", true},
+           {kTcp, true, "notification", nullptr},
+           {kTcp, false, make_response(200), nullptr},
+           {kUdp, false, "notification", true},
+           {kUdp, false, make_dns_answer("a.test", {}), nullptr},
+           {kUdp, false, QuicInitial().protect(make_crypto_frame(0, make_client_hello("a.test"))), nullptr}}) {
+    testing::FlowScript flow(protocol, 50000);
+    flow.frames.resize(has_handshake ? flow.frames.size() : 0);
+    flow.send(kToClient, payload);
+    EXPECT_EQ(collect_flow_values(flow.frames, "/flow/inferred_roles").at(0), expected) << payload;
+  }
+}
+
+// The sender of one byte of data and that of a keep-alive send the same segment.
+TEST(LateDetection, MarksAFirstByteThatMayBeAKeepAlive) {
+  const auto get_mark = [](const std::string& payload, uint8_t flags, size_t earlier_frame_count) {
+    testing::FlowScript flow(kTcp, 80);
+    flow.frames.erase(flow.frames.begin(), flow.frames.end() - static_cast<ptrdiff_t>(earlier_frame_count));
+    flow.send(kToServer, payload, flags);
+    flow.send(kToClient, "", kAck);
+    return collect_flow_values(flow.frames, "/flow_payload/toserver/inferred_first_byte").at(0);
+  };
+  EXPECT_EQ(get_mark("G", kAck, 0), true);
+  EXPECT_EQ(get_mark("\0"s, kAck, 0), true);
+  EXPECT_EQ(get_mark("G", kPsh | kAck, 0), nullptr);
+  EXPECT_EQ(get_mark("GE", kAck, 0), nullptr);
+  EXPECT_EQ(get_mark("G", kAck, 1), nullptr);
+  EXPECT_EQ(get_mark("G", kAck, 3), nullptr);
 }
 
 }  // namespace

@@ -7,7 +7,6 @@
 #include <set>
 #include <sstream>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "stages/decode/decode_stage.h"
@@ -388,6 +387,49 @@ TEST(PacketLoss, ALaggingDirectionChangesNoHttpValue) {
   }
 }
 
+/// 1,500 exchanges, 30 µs apart, with `lagging_direction` recorded 50 ms late.
+Frames make_lagging_exchanges(bool is_http2, Direction lagging_direction) {
+  FlowScript flow(kTcp, 80);
+  const auto send = [&](Direction direction, const std::string& bytes) {
+    flow.frames[flow.send(direction, bytes)].time_us += direction == lagging_direction ? 50'000 : 0;
+    flow.time_us -= 985;
+  };
+  if (is_http2) {
+    send(kToServer, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + make_http2_frame(4, 0, 0));
+    send(kToClient, make_http2_frame(4, 0, 0, "\0\3\0\0\0\x64"s));
+  }
+  for (uint32_t stream_id = 1; stream_id < 3000; stream_id += 2) {
+    send(kToServer, is_http2 ? make_http2_frame(1, 5, stream_id, "\x82\x84") : make_request("GET /"));
+    send(kToClient, is_http2 ? make_http2_frame(1, 5, stream_id, "\x88") : make_response(200));
+  }
+  std::ranges::stable_sort(flow.frames, {}, &TimedFrame::time_us);
+  return flow.frames;
+}
+
+TEST(PacketLoss, LaggingDirectionOfABusyConnectionLosesNoStatus) {
+  for (const bool is_http2 : {false, true}) {
+    for (const Direction direction : {kToServer, kToClient}) {
+      const nlohmann::json statuses = collect_values(
+          analyze_capture(encode_pcap(make_lagging_exchanges(is_http2, direction))), "http", "/http/status");
+      EXPECT_EQ(std::count(statuses.begin(), statuses.end(), 200), 1500) << is_http2 << int{direction};
+    }
+  }
+}
+
+TEST(PacketLoss, MessagesThatWaitForALaggingDirectionStopNoDecoding) {
+  const auto reassembly = create_reassembly_stage("{}");
+  for (const bool is_http2 : {false, true}) {
+    const auto decode =
+        create_decode_stage(nlohmann::json{{"max_buffered_bytes", is_http2 ? 400'000 : 200'000}}.dump());
+    for (const Direction direction : {kToServer, kToClient}) {
+      const auto chunks = make_chunks(encode_pcap(make_lagging_exchanges(is_http2, direction)), 10'000);
+      const Events events = classify_records(check_stage(*decode, StageDriver(*reassembly).run_chunks(chunks)));
+      EXPECT_EQ(select_events(events, "http").size(), 1500U) << is_http2 << int{direction};
+      EXPECT_EQ(select_events(events, "anomaly"), Events());
+    }
+  }
+}
+
 TEST(PacketLoss, ReorderingAfterTheHandshakeLosesNoRequestOrStatus) {
   const auto list_sorted_exchanges = [](const Frames& frames) {
     nlohmann::json exchanges = nlohmann::json::object();
@@ -444,9 +486,11 @@ TEST(PacketLoss, PayloadFilterChangesNoEventAfterADamagedStartLine) {
   }
 }
 
-TEST(KnownIssue, PayloadFilterCostsNoStatusOfADamagedCapture) {
-  const size_t difference_count = count_filter_differences(176);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(difference_count, 0U), "difference_count");
+TEST(PacketLoss, PayloadFilterCostsNoStatusOfADamagedCapture) {
+  // The damage is in the status line after a response to HEAD, in a request's version, and in a field's name.
+  for (const uint64_t seed : {176, 1740, 6425}) {
+    EXPECT_EQ(count_filter_differences(seed), 0U) << "seed " << seed;
+  }
 }
 
 }  // namespace

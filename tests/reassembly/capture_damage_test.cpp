@@ -224,5 +224,19 @@ TEST(CaptureDamage, AlignedCutAtThePayloadStartCostsNoPacketOfTheNextFile) {
   EXPECT_EQ(payload, "ab");
 }
 
+TEST(CaptureDamage, PacketThatMayBeAnAlignedCutIsCounted) {
+  PcapBuilder inner;
+  PcapBuilder pcap;
+  pcap.add(make_udp_frame(inner.add(make_udp_frame("a", 41000)).bytes)).add(make_udp_frame("b", 41000));
+  auto report = reassemble(pcap.bytes);
+  EXPECT_TRUE(report.errors.empty());
+  EXPECT_EQ(report.anomaly_counts["capture.possible_cut"], 1);
+
+  // The packet after a transfer of an old capture cannot continue that capture.
+  PcapBuilder transfer;
+  transfer.advance(3600).add(make_udp_frame(inner.bytes)).add(make_udp_frame("b", 41000));
+  EXPECT_TRUE(reassemble(transfer.bytes).anomaly_counts.empty());
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

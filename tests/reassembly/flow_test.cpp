@@ -233,5 +233,22 @@ TEST(Flow, FutureTimestampsAtTheStartOfAFileEndNoConnectionThatTheyContinue) {
   EXPECT_EQ(reassemble(pcap.bytes).flows.size(), 1);
 }
 
+TEST(Flow, PacketsBeforeAReportedTimeoutAreCounted) {
+  PcapBuilder pcap;
+  pcap.add(make_udp_frame("x")).advance(3600);
+  for (int index = 0; index < 2000; ++index) {
+    pcap.add(make_udp_frame("x"));
+  }
+  EXPECT_FALSE(
+      reassemble(pcap.advance(-5).add(make_udp_frame("x")).bytes).anomaly_counts.contains("capture.late_packet"));
+  EXPECT_EQ(reassemble(pcap.advance(-3595).add(make_udp_frame("x")).bytes).anomaly_counts["capture.late_packet"], 1);
+
+  // The writer of a pipe stalls for 100 s.
+  const std::string capture = PcapBuilder().add(make_udp_frame("x")).bytes;
+  auto report = reassemble({{{.time_ns = (kStartSeconds + 100) * 1'000'000'000}, capture},
+                            {{.sequence = 1, .is_last = true}, capture.substr(24)}});
+  EXPECT_EQ(report.anomaly_counts["capture.late_packet"], 1);
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

@@ -23,13 +23,6 @@ TEST(KnownIssue, WriterThatStallsBetweenRecordsSplitsNoFlow) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.flows.size(), 1), "flows.size()");
 }
 
-TEST(KnownIssue, ConflictFarBehindTheNextByteIsCounted) {
-  PcapBuilder pcap;
-  pcap.add(make_tcp_frame(kToServer, kPsh, 0, std::string(20'000, 'a'))).add(make_tcp_frame(kToServer, kPsh, 0, "bb"));
-  const auto report = reassemble(pcap.bytes);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report.anomaly_counts.contains("stream.conflicting_overlap")), "conflicting");
-}
-
 // The sender of one byte of data and its receiver send the same segments.
 TEST(KnownIssue, NonzeroKeepAliveAtTheStartOfACaptureIsNoPayload) {
   PcapBuilder pcap;
@@ -38,11 +31,11 @@ TEST(KnownIssue, NonzeroKeepAliveAtTheStartOfACaptureIsNoPayload) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(payload, ""), "Which is: \"G\"");
 }
 
-TEST(KnownIssue, LongLagOnReusedPortsMovesNoPacketToTheNextFlow) {
+TEST(KnownIssue, LagOfAMinuteOnReusedPortsMovesNoPacketToTheNextFlow) {
   PcapBuilder pcap;
   pcap.add(make_tcp_frame(kToServer, kSyn, 1000)).add(make_tcp_frame(kToServer, kRst, 1001));
   pcap.add(make_tcp_frame(kToServer, kSyn, 0x50000000))
-      .advance(2)
+      .advance(60)
       .add(make_tcp_frame(kToClient, kSyn | kAck, 9000, "", 1001));
   const uint64_t reply_count = reassemble(pcap.bytes).flows.at(0).counters.directions[kToClient].packet_count;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 1), "reply_count");

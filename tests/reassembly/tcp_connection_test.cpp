@@ -422,5 +422,90 @@ TEST(TcpConnection, DuplicatesAreNoFirstPayloads) {
   EXPECT_THAT(report.anomaly_counts, IsEmpty());
 }
 
+TEST(TcpConnection, ConflictFarBehindTheNextByteIsCounted) {
+  PcapBuilder pcap;
+  pcap.add(make_tcp_frame(kToServer, kPsh, 0, std::string(20'000, 'a'))).add(make_tcp_frame(kToServer, kPsh, 0, "bb"));
+  EXPECT_THAT(reassemble(pcap.bytes).anomaly_counts, ElementsAre(Pair("stream.conflicting_overlap", 1)));
+}
+
+TEST(TcpConnection, EveryConflictWithUnacknowledgedBytesGivesAnAnomaly) {
+  constexpr uint32_t kSegmentBytes = 30'000;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    std::mt19937_64 random(seed);
+    Connection connection;
+    const uint32_t size = kSegmentBytes * (1 + random() % 12);
+    for (uint32_t offset = 0; offset < size; offset += kSegmentBytes) {
+      connection.send_segment(kToServer, std::string(kSegmentBytes, 'a'));
+    }
+    const uint32_t unacknowledged_bytes = 2 + random() % (size - 1);
+    connection.next_numbers[kToServer] -= unacknowledged_bytes;
+    connection.send_segment(kToClient, "");
+    connection.next_numbers[kToServer] += random() % (unacknowledged_bytes - 1);
+    const auto counts = reassemble_frames(connection.send_segment(kToServer, "bb").frames).anomaly_counts;
+    EXPECT_EQ(counts.count("stream.conflicting_overlap") + counts.count("stream.unverified_overlap"), 1) << seed;
+  }
+}
+
+TEST(TcpConnection, RetransmissionOfAcknowledgedBytesIsNoAnomaly) {
+  Connection connection;
+  for (int index = 0; index < 12; ++index) {
+    connection.send_segment(kToServer, std::string(30'000, 'a'));
+  }
+  connection.send_segment(kToClient, "").frames.push_back(std::string(connection.frames[3]));
+  EXPECT_THAT(reassemble_frames(connection.frames).anomaly_counts, IsEmpty());
+}
+
+TEST(TcpConnection, LongLagOnReusedPortsMovesNoPacketToTheNextFlow) {
+  PcapBuilder pcap;
+  pcap.add(make_tcp_frame(kToServer, kSyn, 1000)).add(make_tcp_frame(kToServer, kRst, 1001));
+  pcap.add(make_tcp_frame(kToServer, kSyn, 0x50000000))
+      .advance(2)
+      .add(make_tcp_frame(kToClient, kSyn | kAck, 9000, "", 1001));
+  EXPECT_EQ(reassemble(pcap.bytes).flows.at(0).counters.directions[kToClient].packet_count, 1);
+}
+
+TEST(TcpConnection, LagOfSecondsChangesNoConnectionOnReusedPorts) {
+  std::vector<std::string> frames = Connection().exchange_messages().close_connection().frames;
+  const Connection second = Connection(0x90000000, 0x20000000).exchange_messages().exchange_messages();
+  frames.insert(frames.end(), second.frames.begin(), second.frames.end());
+  for (const Direction direction : {kToServer, kToClient}) {
+    for (size_t lag_count = 1; lag_count < frames.size(); ++lag_count) {
+      PcapBuilder pcap;
+      for (const std::string& frame : delay_direction(frames, direction, lag_count)) {
+        pcap.add(frame).advance(1);
+      }
+      EXPECT_THAT(describe_flows(reassemble(pcap.bytes)), ElementsAre("ask|reply|0", "askask|replyreply|0"))
+          << "direction " << int{direction} << ", lag " << lag_count;
+    }
+  }
+}
+
+// Only a single zero before any other packet can be a keep-alive's.
+TEST(TcpConnection, TinyFirstSegmentsWithoutASynLoseNoByte) {
+  for (uint64_t seed = 0; seed < 3000; ++seed) {
+    std::mt19937_64 random(seed);
+    Connection connection;
+    connection.frames.clear();
+    const uint64_t first_sender = random() % 3;
+    if (first_sender < 2) {
+      connection.send_segment(static_cast<Direction>(first_sender), "");
+    }
+    const bool has_acknowledgments = random() % 2 == 0;
+    std::string payload;
+    for (size_t count = 1 + random() % 5; count > 0; --count) {
+      std::string segment((connection.frames.empty() ? 2 : 1) + random() % 6, '\0');
+      std::ranges::generate(segment, [&] { return random() % 6 == 0 ? 'x' : '\0'; });
+      payload += segment;
+      connection.send_segment(kToServer, segment);
+      if (has_acknowledgments) {
+        connection.send_segment(kToClient, "");
+      }
+    }
+    ASSERT_THAT(describe_flows(reassemble_frames(connection.send_segment(kToServer, "end", kPsh | kAck).frames)),
+                ElementsAre(payload + "end||0"))
+        << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

@@ -1,0 +1,15 @@
+# A direction that lagged by 50 ms lost the statuses of a busy connection
+
+**Found by** a model tester, as a lead for HTTP/2 with a lagging client.
+
+**Symptom.** Of 1,500 exchanges 30 µs apart, 256 or none had a status. HTTP/1 and a lagging server had the same bug.
+
+**Cause.** Only 256 messages waited for a half that the capture lacked so far, however recent they were.
+
+**Fix.** A message waits beyond that count for 1 s, up to 8 MiB per queue. That memory must not stop a flow's decoding, as in RD5, so at
+`max_buffered_bytes` the queues are first trimmed to 256.
+
+**Failed attempt.** With 1 s for every flow, `Http2.RequestsOfAOneWayCaptureDoNotAllWaitForItsEnd` failed: all events of a short one-way
+capture waited. The time is 0.25 s until both directions have had payload.
+
+**Tests.** `PacketLoss.LaggingDirectionOfABusyConnectionLosesNoStatus` and `MessagesThatWaitForALaggingDirectionStopNoDecoding`.
