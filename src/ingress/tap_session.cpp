@@ -134,7 +134,8 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
   }
   is_exclusive_ = request.is_query || (request.is_exclusive && !request.is_reconnect);
   if (request.is_query && latest == nullptr) {
-    channel_->reply(StreamOpened{.is_in_use = true});
+    const uint64_t unused_generation = ingress_.get_unused_generation(request.tenant, request.name);
+    channel_->reply(StreamOpened{.generation = static_cast<uint32_t>(unused_generation), .is_in_use = true});
     return Outcome::kHandled;
   }
   if (request.is_query || (is_exclusive_ && latest != nullptr && latest->check_in_use(request.tap_id))) {

@@ -36,10 +36,12 @@ struct LastGeneration {
   uint32_t generation = 0;
   /// The latest history of the partition in which ingress has listed it.
   uint64_t history = 0;
+  /// Of its chunks that ingress has acknowledged.
+  uint64_t accepted_count = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(generation, history);
+    archive(generation, history, accepted_count);
   }
 };
 

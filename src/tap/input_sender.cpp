@@ -29,11 +29,6 @@ constexpr Duration kStallTime = 3s;
 constexpr std::string_view kShorterCause = "the input starts like an earlier generation, but is shorter";
 constexpr std::string_view kShorterAdvice = "it is not sent; if it differs, use another --stream";
 constexpr std::string_view kLostDataAdvice = "to deliver it, send the input with another --stream";
-constexpr std::string_view kExpiryCondition = " in a recovery (unless it had been closed and had expired before that)";
-
-bool lists_generation(const StreamOpened& opened, uint32_t generation) {
-  return std::ranges::count(opened.generations, generation, &GenerationState::generation) > 0;
-}
 
 ExitCode get_exit_code(StreamRefused::Cause cause) {
   switch (cause) {
@@ -164,30 +159,38 @@ PrefixVerifier InputSender::create_verifier(const StreamOpened& opened) const {
           options_.is_directory, opened.input_mappings};
 }
 
-std::optional<uint32_t> InputSender::find_loss_of_released_input(const StreamOpened& opened) const {
+std::string InputSender::find_loss_of_released_input(const StreamOpened& opened) const {
   const InputPosition released = source_.get_released_position();
   if (released.packet_count == 0 || !options_.is_source_of_name) {
-    return std::nullopt;
+    return {};
   }
-  const std::optional<LastGeneration> last = options_.hint_store.load_last_generation();
-  if (const uint32_t generation = last ? last->generation : opened.generation;
-      verifier_->has_lost_released_input(generation, released)) {
-    return generation;
+  std::optional<LastGeneration> last = options_.hint_store.load_last_generation();
+  const uint32_t generation = last ? last->generation : opened.generation;
+  const std::string loss = fmt::format("generation {} has lost accepted data", generation);
+  if (verifier_->has_lost_released_input(generation, released)) {
+    return loss;
   }
   if (!last) {
-    return std::nullopt;
+    return {};
   }
-  const bool is_listed = lists_generation(opened, last->generation);
+  const auto state = std::ranges::find(opened.generations, generation, &GenerationState::generation);
+  const bool is_listed = state != opened.generations.end();
+  // A restore from a backup keeps the history, but only it takes a name back to an earlier generation or chunk.
+  if (is_listed ? state->position.next_sequence < last->accepted_count
+                : opened.generation <= generation && last->accepted_count > 0) {
+    return loss;
+  }
   if (last->history < stream_->get_history()) {
     if (!is_listed) {
-      return last->generation;
+      return loss + " in a recovery (unless it had been closed and had expired before that)";
     }
-    options_.hint_store.save_last_generation({last->generation, stream_->get_history()});
+    last->history = stream_->get_history();
+    options_.hint_store.save_last_generation(*last);
   } else if (!is_listed) {
-    // Without a recovery in between it has expired, so no later recovery can lose it.
+    // It has expired, so no later recovery can lose it.
     options_.hint_store.remove_last_generation();
   }
-  return std::nullopt;
+  return {};
 }
 
 void InputSender::start_verification(const StreamOpened& opened) {
@@ -198,12 +201,10 @@ void InputSender::start_verification(const StreamOpened& opened) {
     return;
   }
   verifier_ = create_verifier(opened);
-  if (const std::optional<uint32_t> lost = find_loss_of_released_input(opened)) {
+  if (const std::string loss = find_loss_of_released_input(opened); !loss.empty()) {
     options_.report_failure(
         {ExitCode::kUnavailable,
-         describe(fmt::format("generation {} has lost accepted data{}, which this tap has released and does not send "
-                              "again; {}",
-                              *lost, lists_generation(opened, *lost) ? "" : kExpiryCondition, kLostDataAdvice))});
+         describe(fmt::format("{}, which this tap has released and does not send again; {}", loss, kLostDataAdvice))});
   } else if (!opened.generations.empty() && opened.generations.back().has_lost_data) {
     Reporter::print_notice(describe(
         fmt::format("generation {} lost data; input after its first {} bytes is sent again where this tap still has it",
@@ -468,9 +469,13 @@ void InputSender::save_hint() {
   if (hint_ != saved_hint_) {
     saved_hint_ = hint_;
     options_.hint_store.save_hint(generation_, hint_, options_.is_live);
-    if (options_.is_live) {
-      options_.hint_store.save_last_generation({generation_, stream_->get_history()});
-    }
+    save_last_generation(pending_.front().header.chunk.sequence);
+  }
+}
+
+void InputSender::save_last_generation(uint64_t accepted_count) const {
+  if (options_.is_live) {
+    options_.hint_store.save_last_generation({generation_, stream_->get_history(), accepted_count});
   }
 }
 
@@ -537,6 +542,7 @@ size_t InputSender::read_chunk(MutableByteView destination) {
 
 void InputSender::on_accepted(uint64_t next_sequence) {
   record_activity();
+  save_last_generation(next_sequence);
   for (; !pending_.empty() && pending_.front().header.chunk.sequence < next_sequence; pending_.pop_front()) {
     scheduler_.counters.accepted_bytes += pending_.front().bytes.size();
     release_memory(pending_.front().bytes.size());

@@ -137,8 +137,9 @@ class InputSender final : private TapStreamHandler {
   size_t send_chunk();
 
   void start_verification(const StreamOpened& opened);
-  /// The generation that an abort or a recovery has taken chunks from, which the source has released.
-  std::optional<uint32_t> find_loss_of_released_input(const StreamOpened& opened) const;
+  /// Names the generation from which an abort, a recovery or a restore has taken chunks that the source has released.
+  /// Empty if there is none.
+  std::string find_loss_of_released_input(const StreamOpened& opened) const;
   PrefixVerifier create_verifier(const StreamOpened& opened) const;
   /// The source has no further fragment now.
   void handle_idle_source(bool is_full);
@@ -157,6 +158,7 @@ class InputSender final : private TapStreamHandler {
   void inspect_chunk(const InputChunk& chunk);
   /// Follows the last pending chunk, and gives it the generation's new mapping.
   void save_hint();
+  void save_last_generation(uint64_t accepted_count) const;
   void report_incomplete_generation();
   void record_activity();
   void enqueue_chunk(InputChunk chunk);

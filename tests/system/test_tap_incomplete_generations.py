@@ -10,6 +10,7 @@ import pytest
 from conftest import TIMEOUT_S, Cluster, ExitCode, wait_until
 from numbered_packets import build_capture, build_records, check_delivery, make_names, read_delivery, wait_for_query
 from stream_results import SMALL_CLUSTER
+from test_reader_restore import create_backup, restore_backup
 from test_tap_identity import write_capture
 from test_tap_recovery import Tap, finish_tap, leave_spool, list_segments, start_tap, wait_for_message, write_input
 from test_tap_spool import wait_until_released
@@ -174,6 +175,32 @@ def test_directory_reports_that_a_recovery_has_lost_its_files(cluster: Cluster, 
         assert (result.returncode, "has lost accepted data" in result.stderr) == (ExitCode.UNAVAILABLE, True)
     cluster.run("send", directory)
     check_delivery(cluster, names)
+
+
+@pytest.mark.parametrize("backup_content", ["nothing", "closed_generation", "open_generation"])
+def test_directory_reports_that_a_restore_has_lost_its_files(
+    cluster: Cluster, tmp_path: Path, backup_content: str
+) -> None:
+    directory = tmp_path / "captures"
+    directory.mkdir()
+    names = write_capture(directory, 0) if backup_content != "nothing" else []
+    if backup_content == "open_generation":
+        tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+        wait_for_query(cluster, names[-1])
+        tap.kill()
+        tap.wait()
+    elif backup_content == "closed_generation":
+        cluster.run("send", directory)
+    create_backup(cluster, tmp_path / "backup")
+    write_capture(directory, 1)
+    cluster.run("send", directory)
+    restore_backup(cluster, tmp_path / "backup")
+    for has_new_file in (False, True):
+        names += write_capture(directory, 2) if has_new_file else []
+        result = cluster.run("send", directory, check=False)
+        assert (result.returncode, "has lost accepted data" in result.stderr) == (ExitCode.UNAVAILABLE, True)
+    cluster.run("send", directory)
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
 
 
 def send_and_expire_directory(start_cluster: Callable[..., Cluster], directory: Path) -> Cluster:
