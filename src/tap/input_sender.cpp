@@ -166,7 +166,7 @@ std::string InputSender::find_loss_of_released_input(const StreamOpened& opened)
   }
   std::optional<LastGeneration> last = options_.hint_store.load_last_generation();
   const uint32_t generation = last ? last->generation : opened.generation;
-  const std::string loss = fmt::format("generation {} has lost accepted data", generation);
+  std::string loss = fmt::format("generation {} has lost accepted data", generation);
   if (verifier_->has_lost_released_input(generation, released)) {
     return loss;
   }
