@@ -44,6 +44,7 @@ BlockedBytes compute_blocked_bytes(const IngressStream& stream) {
                reason};
   }
   if (const uint64_t quarantined_bytes = log.count_quarantined_bytes(); quarantined_bytes > blocked.byte_count) {
+    blocked.quarantined_bytes = blocked.byte_count == 0 ? quarantined_bytes : 0;
     blocked.byte_count = quarantined_bytes;
     blocked.reason = "quarantined chunks fill the tenant's share of the ingress log; see `quarantine delete`";
   }
@@ -71,6 +72,7 @@ void BlockedSpace::measure_streams(const IngressStreams& streams) {
     for (BlockedBytes* sum : {&total_, &tenants_[tenant]}) {
       sum->byte_count += blocked.byte_count;
       sum->backlog_bytes += blocked.backlog_bytes;
+      sum->quarantined_bytes += blocked.quarantined_bytes;
     }
     auto& largest = largest_by_tenant[tenant];
     largest = std::max(largest, {blocked.byte_count, blocked.reason});

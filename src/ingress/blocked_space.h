@@ -16,6 +16,8 @@ struct BlockedBytes {
   /// The part of `byte_count` that is in TenantUsage::backlog_bytes too.
   uint64_t backlog_bytes = 0;
   std::string_view reason;
+  /// The part of `byte_count` that belongs to streams which only keep quarantined chunks, and otherwise flow.
+  uint64_t quarantined_bytes = 0;
 };
 
 BlockedBytes compute_blocked_bytes(const IngressStream& stream);

@@ -6,6 +6,7 @@
 #include "ingress/ingress.h"
 #include "pipeline/capture_stage.h"
 #include "routing/store_and_forward.h"
+#include "storage/log_space.h"
 
 namespace eagerpipe {
 namespace {
@@ -323,8 +324,11 @@ bool IngressRoute::is_worth_storing(uint64_t checkpoint_bytes, const StreamPosit
   const Checkpoint& previous = stream_.get_log().get_checkpoint();
   const uint64_t input_bytes = position.byte_count - previous.position.byte_count;
   const ReplicatedLog& log = stream_.get_ingress().get_log();
+  // The entries of very small chunks take far more space than their input.
+  const uint64_t entry_bytes =
+      (position.next_sequence - previous.position.next_sequence) * (kEntryChargeBytes + sizeof(ChunkHeader));
   // A move needs its checkpoint, however little it frees.
-  return checkpoint_bytes <= previous.byte_count + (is_moving() ? input_bytes : input_bytes / 2) ||
+  return checkpoint_bytes <= previous.byte_count + entry_bytes + (is_moving() ? input_bytes : input_bytes / 2) ||
          log.has_space(get_partition(), log.get_capacity_bytes() / 2);
 }
 

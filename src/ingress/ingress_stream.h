@@ -115,6 +115,9 @@ class IngressStream {
   uint64_t get_backlog_bytes() const;
   /// An accepted chunk is older than LoadControl::max_backlog_time, and has no result.
   bool is_backlogged() const;
+  /// The retained bytes of the stream's latest SpaceClaim.
+  uint64_t get_claimed_bytes() const { return claimed_bytes_; }
+  void set_claimed_bytes(uint64_t byte_count) { claimed_bytes_ = byte_count; }
   bool is_recovering() const { return is_recovering_; }
   const StreamRate& get_rate() const { return rate_; }
   StreamRate& get_rate() { return rate_; }
@@ -163,6 +166,7 @@ class IngressStream {
   /// This stream's parts of the sums in tenant_usage_.
   uint64_t charged_backlog_bytes_ = 0;
   uint64_t charged_retained_bytes_ = 0;
+  uint64_t claimed_bytes_ = 0;
 
   RouteController routes_;
 };

@@ -4,7 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "runtime/random_delay.h"
 #include "storage/log_space.h"
 
 namespace eagerpipe {
@@ -12,8 +11,8 @@ namespace {
 
 /// The state reserve passes to another stream if its user sends nothing for this time.
 constexpr Duration kReserveIdleTimeout = 4s;
-/// Several retry delays of a busy reply.
-constexpr Duration kMaxReserveStartDelay = 2s;
+/// A shorter lack of space may be a backlog, which drains without the rest of the reserve.
+constexpr Duration kMinShortageTime = 1s;
 /// Suspended streams resume one at a time, so that load reports show the state of each before the next.
 constexpr Duration kResumeInterval = 500ms;
 /// A stream needs this many times its retained bytes to be free, so that small ones still pass a log that is filling.
@@ -30,7 +29,7 @@ constexpr uint64_t kMaxNewStreamUsePercent = 115;
 constexpr uint64_t kBackloggedNewStreamUsePercent = 90;
 /// A smaller share of the log's capacity does not count as a backlog.
 constexpr uint64_t kCapacityPerNegligibleBacklog = 32;
-/// A smaller share of it does not interrupt the user of the state reserve.
+/// Growth by a smaller share of it needs no SpaceClaim.
 constexpr uint64_t kCapacityPerNegligibleGrowth = 64;
 /// A tenant with a backlog may retain this many times the log's free space, so that some remains for the others.
 constexpr uint64_t kTenantBytesPerFreeByte = 2;
@@ -179,7 +178,11 @@ std::string_view LogAdmission::check_blocked_bytes(const IngressStream& stream) 
     return {};
   }
   const BlockedBytes blocked = compute_blocked_bytes(stream);
-  return blocked.byte_count > 0 ? blocked.reason : check_blocked_tenant(tenant, stream.get_result_count() == 0);
+  // Only another poison chunk adds to quarantined bytes, so the tenant's stalled streams alone must not stop this one.
+  const bool is_at_limit = blocked.quarantined_bytes > 0
+                               ? exceeds_blocked_limit(blocked_.get_tenant(tenant).quarantined_bytes)
+                               : blocked.byte_count > 0;
+  return is_at_limit ? blocked.reason : check_blocked_tenant(tenant, stream.get_result_count() == 0);
 }
 
 /// A sink without space for the tenant refuses a new stream's route, so only an attached route shows that its chunks
@@ -244,7 +247,7 @@ std::string_view LogAdmission::check_route(const IngressStream& stream) {
   return {};
 }
 
-std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream, uint64_t chunk_bytes) {
+std::string_view LogAdmission::check_retained_bytes(IngressStream& stream, uint64_t chunk_bytes) {
   const StreamLog& log = stream.get_log();
   const uint64_t reserve_bytes = get_state_reserve_bytes(log_);
   const uint64_t retained_bytes = log.get_retained_bytes();
@@ -271,7 +274,7 @@ std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream,
       exceeds_percent(usage.used_bytes + chunk_bytes, usage.capacity_bytes, max_percent)) {
     return kLogFullReason;
   }
-  if (!try_claim_reserve(stream, chunk_bytes) || !update_backoff(stream, usage)) {
+  if (!try_claim_reserve(stream, chunk_bytes) || !try_claim_holders(stream, chunk_bytes, usage)) {
     return kLogFullReason;
   }
   reserve_user_.has_started = true;
@@ -318,7 +321,7 @@ bool LogAdmission::try_claim_reserve(const IngressStream& stream, uint64_t chunk
   }
   // Streams whose checkpoints return all that they took can take turns, and the longer waits go first (P3).
   if (stream_id == user.stream_id && user.has_started && retained_bytes <= user.initial_bytes) {
-    user = {};
+    release_reserve(stream_id);
   }
   // No checkpoint returns the state of a stream's first chunk, which is no reason to keep the reserve for good.
   if (stream_id == user.stream_id && user.initial_bytes == 0) {
@@ -335,38 +338,31 @@ bool LogAdmission::try_claim_reserve(const IngressStream& stream, uint64_t chunk
   return true;
 }
 
-/// Other primaries share the holder. If its remaining space suffices for only one stream, this shard backs off whenever
-/// their bytes grow, for a random time that is the shorter the more its stream retains.
-bool LogAdmission::update_backoff(const IngressStream& stream, const LogUsage& usage) {
+/// Other primaries share the holders. Once the remaining space suffices for only one stream, a stream grows only while
+/// no larger one does. A claim needs growth beyond the stream's previous one, so constant state blocks nobody (P3).
+bool LogAdmission::try_claim_holders(IngressStream& stream, uint64_t chunk_bytes, const LogUsage& usage) {
+  const StreamLog& log = stream.get_log();
   const TimePoint now = context_.loop.get_time();
-  const uint64_t reserve_bytes = get_state_reserve_bytes(log_);
-  if (usage.used_bytes + reserve_bytes / 2 <= usage.capacity_bytes) {
-    backoff_ = {};
+  const bool is_space_short = get_free_bytes(usage) < get_state_reserve_bytes(log_) / 2;
+  shortage_start_time_ = is_space_short ? std::min(shortage_start_time_, now) : TimePoint::max();
+  const uint64_t grown_bytes = log.get_retained_bytes() + chunk_bytes;
+  if (grown_bytes <= stream.get_claimed_bytes() + usage.capacity_bytes / kCapacityPerNegligibleGrowth) {
     return true;
   }
-  const int64_t other_bytes = static_cast<int64_t>(usage.used_bytes) -
-                              static_cast<int64_t>(get_payload_charge(stream.get_tenant_usage().retained_bytes));
-  const auto tolerance_bytes =
-      static_cast<int64_t>(backoff_.has_ended_once ? usage.capacity_bytes / kCapacityPerNegligibleGrowth : 0);
-  if (!backoff_.other_bytes || other_bytes > *backoff_.other_bytes + tolerance_bytes) {
-    const double retained_share =
-        std::min(static_cast<double>(stream.get_log().get_retained_bytes()) / static_cast<double>(reserve_bytes), 1.0);
-    const Duration max_delay = from_seconds(to_seconds(kMaxReserveStartDelay) * (1 - retained_share));
-    backoff_.other_bytes = other_bytes;
-    backoff_.end_time = now + draw_delay(context_.loop, max_delay / 2, max_delay);
-  } else if (!backoff_.has_ended_once &&
-             other_bytes + static_cast<int64_t>(reserve_bytes / 4) < *backoff_.other_bytes) {
-    // Another stream has finished, and its bytes must not conceal the growth of the next.
-    backoff_.other_bytes = other_bytes;
+  const SpaceClaim current{std::max(log.get_retained_bytes(), stream.get_claimed_bytes()), log.get_id()};
+  if (is_space_short &&
+      (now - shortage_start_time_ < kMinShortageTime || log_.get_highest_claim(log.get_partition()) > current)) {
+    return false;
   }
-  backoff_.has_ended_once |= now >= backoff_.end_time;
-  return now >= backoff_.end_time;
+  stream.set_claimed_bytes(grown_bytes);
+  log_.set_space_claim(log.get_partition(), {grown_bytes, log.get_id()});
+  return true;
 }
 
 void LogAdmission::release_reserve(uint64_t stream_id) {
   if (reserve_user_.stream_id == stream_id) {
     reserve_user_ = {};
-    backoff_ = {};
+    log_.set_space_claim(0, {});
   }
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string_view>
 
 #include "ingress/admission.h"
@@ -21,7 +20,7 @@ inline uint64_t get_state_reserve_bytes(const ReplicatedLog& log) {
 class LogAdmission {
  public:
   /// If `limits_backlog` is false, the backlog of one stream may fill the log.
-  LogAdmission(const ShardContext& context, const ReplicatedLog& log, const NodeSelector& selector,
+  LogAdmission(const ShardContext& context, ReplicatedLog& log, const NodeSelector& selector,
                const Admission::TenantUsages& tenants, bool limits_backlog)
       : context_(context), log_(log), selector_(selector), tenants_(tenants), limits_backlog_(limits_backlog) {}
 
@@ -54,15 +53,6 @@ class LogAdmission {
     bool has_started = false;
   };
 
-  /// It outlasts the turns of this shard's streams at the reserve.
-  struct Backoff {
-    /// What other shards and tenants used of the fullest holder when it began.
-    std::optional<int64_t> other_bytes;
-    TimePoint end_time;
-    /// From then on `other_bytes` only rises, because the shard's own uncommitted checkpoints count in it too.
-    bool has_ended_once = false;
-  };
-
   /// Whether the blocked bytes of all tenants and `extra_bytes` more would reach into a holder's state reserve.
   bool exceeds_blocked_limit(uint64_t extra_bytes) const;
   /// A tenant may block as much as remains below that limit, so the sum over any number of tenants stays below it.
@@ -78,16 +68,16 @@ class LogAdmission {
   uint64_t estimate_holder_bytes(uint64_t own_bytes, uint64_t used_bytes) const;
   std::string_view check_backlog(const IngressStream& stream) const;
   std::string_view check_route(const IngressStream& stream);
-  std::string_view check_retained_bytes(const IngressStream& stream, uint64_t chunk_bytes);
+  std::string_view check_retained_bytes(IngressStream& stream, uint64_t chunk_bytes);
   bool is_negligible(uint64_t byte_count) const;
   bool has_major_state(const TenantUsage& tenant) const;
   bool may_exceed_capacity(const IngressStream& stream, uint64_t chunk_bytes) const;
   bool try_claim_reserve(const IngressStream& stream, uint64_t chunk_bytes);
-  /// Returns whether the reserve's user may send now.
-  bool update_backoff(const IngressStream& stream, const LogUsage& usage);
+  /// Returns whether the reserve's user may send its chunk now.
+  bool try_claim_holders(IngressStream& stream, uint64_t chunk_bytes, const LogUsage& usage);
 
   const ShardContext& context_;
-  const ReplicatedLog& log_;
+  ReplicatedLog& log_;
   const NodeSelector& selector_;
   const Admission::TenantUsages& tenants_;
   bool limits_backlog_;
@@ -100,7 +90,8 @@ class LogAdmission {
   TimePoint next_resume_time_;
   ReserveUser reserve_user_;
   TimePoint reserve_end_time_;
-  Backoff backoff_;
+  /// Since when the reserve's users have found less than half of it free.
+  TimePoint shortage_start_time_ = TimePoint::max();
 };
 
 }  // namespace eagerpipe

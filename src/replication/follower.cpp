@@ -50,6 +50,7 @@ void Follower::handle_disk_progress() {
 }
 
 void Follower::run_tick() {
+  update_highest_claim();
   report_space();
   for (size_t partition = 0; partition < partitions_.size(); ++partition) {
     const Partition& state = partitions_[partition];
@@ -64,6 +65,22 @@ void Follower::run_tick() {
 void Follower::report_space() {
   reported_used_bytes_ = store_.get_used_bytes();
   std::ranges::for_each(links_, &PrimaryLink::send_update);
+}
+
+void Follower::set_space_claim(ShardId primary, const SpaceClaim& claim) {
+  space_claims_[primary] = {claim, context_.loop.get_time() + SpaceClaim::kLifetime};
+  update_highest_claim();
+}
+
+void Follower::update_highest_claim() {
+  std::erase_if(space_claims_, [this](const auto& entry) { return entry.second.second <= context_.loop.get_time(); });
+  SpaceClaim highest_claim;
+  for (const auto& [primary, entry] : space_claims_) {
+    highest_claim = std::max(highest_claim, entry.first);
+  }
+  if (std::exchange(highest_claim_, highest_claim) != highest_claim) {
+    report_space();
+  }
 }
 
 void Follower::prefetch_partition(PartitionId partition, size_t depth) const {

@@ -34,6 +34,9 @@ class Follower final : private PrimaryLinkHandler {
   void run_tick();
   /// Whether this epoch's manifest lacks committed entries of the copy. Such a manifest is not answered.
   bool is_ahead_of_primary(PartitionId partition) const { return partitions_[partition].is_ahead_of_primary; }
+  /// Replaces the claim of `primary`, which may be this shard, on this shard's log.
+  void set_space_claim(ShardId primary, const SpaceClaim& claim) override;
+  SpaceClaim get_highest_claim() const override { return highest_claim_; }
 
  private:
   struct Partition {
@@ -77,6 +80,7 @@ class Follower final : private PrimaryLinkHandler {
   bool is_listed_complete(PartitionId partition) const;
   /// Tells each primary the space, if that has changed.
   void report_space();
+  void update_highest_claim();
   void start_session(PrimaryLink& link, Manifest manifest);
   /// Compares the manifest, drops what it lacks, and answers it.
   StepQueue::Result continue_session_start(PartitionId partition, int64_t& budget);
@@ -99,6 +103,9 @@ class Follower final : private PrimaryLinkHandler {
   /// By partition and sender.
   std::map<std::pair<PartitionId, ShardId>, EarlyManifest> early_manifests_;
   uint64_t reported_used_bytes_ = 0;
+  /// By primary, each with its expiry time.
+  std::map<ShardId, std::pair<SpaceClaim, TimePoint>> space_claims_;
+  SpaceClaim highest_claim_;
 };
 
 }  // namespace eagerpipe::replication

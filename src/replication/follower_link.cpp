@@ -50,6 +50,13 @@ LogUsage FollowerLink::get_usage() const {
   return {space_->used_bytes + unconfirmed_bytes, get_space_bytes(space_->limit_bytes, SpaceLimit::kData)};
 }
 
+void FollowerLink::set_space_claim(const SpaceClaim& claim) {
+  if (std::exchange(space_claim_, claim) != claim && is_open()) {
+    update_.space_claim = claim;
+    update_task_.schedule();
+  }
+}
+
 bool FollowerLink::is_writable() {
   if (!live_channel_->is_writable()) {
     return false;
@@ -141,13 +148,14 @@ void FollowerLink::send_update() {
     }
   }
   committed_sessions_.clear();
-  if (!update_.manifests.empty() || !update_.commits.empty() || !update_.epoch_checks.empty()) {
+  if (!update_.manifests.empty() || !update_.commits.empty() || !update_.epoch_checks.empty() || update_.space_claim) {
     send_in_parts(*link_, PrimaryUpdate::kType, encode_temporary(update_));
     update_time_ = context_.loop.get_time();
   }
   update_.manifests.clear();
   update_.commits.clear();
   update_.epoch_checks.clear();
+  update_.space_claim.reset();
 }
 
 void FollowerLink::piggyback_commits() {

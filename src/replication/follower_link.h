@@ -42,6 +42,8 @@ class FollowerLink final : private LinkHandler {
   bool is_backfill_blocked() const { return is_open() && is_backfill_blocked_; }
   /// Includes what the follower has not confirmed yet. Zero while it has reported nothing.
   LogUsage get_usage() const;
+  SpaceClaim get_highest_claim() const { return space_ ? space_->highest_claim : SpaceClaim{}; }
+  void set_space_claim(const SpaceClaim& claim);
   bool has_disk_failed() const { return space_ && space_->limit_bytes == 0; }
 
   /// When is_writable last returned true, or the creation time.
@@ -89,6 +91,7 @@ class FollowerLink final : private LinkHandler {
   MessageAssembler assembler_;
   WriterId first_writer_ = 0;
   std::optional<FollowerSpace> space_;
+  SpaceClaim space_claim_;
   uint64_t sent_run_count_ = 0;
   PrimaryUpdate update_;
   std::vector<std::shared_ptr<Session>> committed_sessions_;

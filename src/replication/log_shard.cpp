@@ -217,6 +217,13 @@ class MappedLogShard final : public LogShard {
 
   void report_lag(PartitionId partition, PartitionLag lag) override { primary_->report_lag(partition, lag); }
   LogUsage get_usage(PartitionId partition) const override { return primary_->get_usage(partition); }
+  void set_space_claim(PartitionId partition, const SpaceClaim& claim) override {
+    primary_->set_space_claim(partition, claim);
+    follower_->set_space_claim(context_->id, claim);
+  }
+  SpaceClaim get_highest_claim(PartitionId partition) const override {
+    return std::max(primary_->get_highest_claim(partition), follower_->get_highest_claim());
+  }
   uint64_t get_capacity_bytes() const override { return get_space_bytes(store_.get_limit_bytes(), SpaceLimit::kData); }
   uint64_t get_used_bytes() const override { return store_.get_used_bytes(); }
   uint64_t get_wrap_bytes() const override { return store_.get_wrap_bytes(); }

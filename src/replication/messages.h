@@ -14,9 +14,11 @@
 
 #include <cereal/cereal.hpp>
 #include <cereal/types/chrono.hpp>
+#include <cereal/types/optional.hpp>
 
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "replication/space_claim.h"
 #include "storage/branch_path.h"
 #include "storage/entry_header.h"
 #include "storage/index_gap.h"
@@ -128,10 +130,12 @@ struct PrimaryUpdate {
   std::vector<Manifest> manifests;
   std::vector<SessionIndex> commits;
   std::vector<EpochCheck> epoch_checks;
+  /// Replaces the sender's claim.
+  std::optional<SpaceClaim> space_claim;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(manifests, commits, epoch_checks);
+    archive(manifests, commits, epoch_checks, space_claim);
   }
 };
 
@@ -264,12 +268,13 @@ struct FollowerSpace {
   uint64_t received_charge_bytes = 0;
   /// The total of this link's manifests.
   uint64_t received_run_count = 0;
+  SpaceClaim highest_claim;
 
   bool operator==(const FollowerSpace&) const = default;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(limit_bytes, used_bytes, received_charge_bytes, received_run_count);
+    archive(limit_bytes, used_bytes, received_charge_bytes, received_run_count, highest_claim);
   }
 };
 

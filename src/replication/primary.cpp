@@ -349,6 +349,21 @@ LogUsage Primary::get_usage(PartitionId partition) const {
   return fullest;
 }
 
+void Primary::set_space_claim(PartitionId partition, const SpaceClaim& claim) {
+  for (const auto& [id, link] : links_.get_links()) {
+    const bool is_holder = std::ranges::count(partitions_[partition].replicas, link, &Replica::link) > 0;
+    link->set_space_claim(is_holder ? claim : SpaceClaim{});
+  }
+}
+
+SpaceClaim Primary::get_highest_claim(PartitionId partition) const {
+  SpaceClaim claim;
+  for (const Replica& replica : partitions_[partition].replicas) {
+    claim = std::max(claim, replica.link->get_highest_claim());
+  }
+  return claim;
+}
+
 bool Primary::has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const {
   const SpaceLimit limit = space == SpaceClass::kData ? SpaceLimit::kData : SpaceLimit::kRelease;
   return store_.has_space(charge_bytes, limit) &&

@@ -41,6 +41,9 @@ class Primary final : private FollowerLinkHandler {
   TimePoint request_leadership_proof(PartitionId partition);
   bool is_writable(PartitionId partition);
   LogUsage get_usage(PartitionId partition) const;
+  void set_space_claim(PartitionId partition, const SpaceClaim& claim);
+  /// Of the partition's followers.
+  SpaceClaim get_highest_claim(PartitionId partition) const;
   bool is_follower_stalled(PartitionId partition, Duration min_duration);
   Duration get_replication_delay(PartitionId partition) const;
   Duration get_replication_queue_delay(PartitionId partition) const;

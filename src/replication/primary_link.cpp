@@ -126,7 +126,8 @@ void PrimaryLink::acknowledge_when_durable(const Acknowledgment& acknowledgment)
 
 void PrimaryLink::send_update() {
   const FollowerSpace space{store_.get_segments().has_write_failed() ? 0 : store_.get_limit_bytes(),
-                            store_.get_used_bytes(), received_charge_bytes_, received_run_count_};
+                            store_.get_used_bytes(), received_charge_bytes_, received_run_count_,
+                            handler_.get_highest_claim()};
   if (space == update_.space && update_.missing.empty() && update_.acknowledgments.empty() &&
       update_.rejections.empty() && update_.confirmed_epochs.empty()) {
     return;
@@ -174,6 +175,9 @@ void PrimaryLink::on_message(MessageType type, ByteView body) {
     apply_commits(update.commits);
     for (Manifest& manifest : update.manifests) {
       add_manifest_part(std::move(manifest));
+    }
+    if (update.space_claim) {
+      handler_.set_space_claim(hello_.primary, *update.space_claim);
     }
     for (const EpochCheck& check : update.epoch_checks) {
       if (handler_.is_current_epoch(check.partition, check.epoch)) {

@@ -27,6 +27,8 @@ class PrimaryLinkHandler {
   virtual void on_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) = 0;
   virtual void on_backfill_end(PrimaryLink& link, const SessionIndex& position) = 0;
   virtual void on_claims(PrimaryLink& link, const CopyClaims& request) = 0;
+  virtual void set_space_claim(ShardId primary, const SpaceClaim& claim) = 0;
+  virtual SpaceClaim get_highest_claim() const = 0;
   /// The callee destroys the link.
   virtual void on_link_lost(PrimaryLink& link) = 0;
 };

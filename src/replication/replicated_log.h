@@ -17,6 +17,7 @@
 #include "base/identifiers.h"
 #include "base/time.h"
 #include "replication/partition_lag.h"
+#include "replication/space_claim.h"
 #include "storage/entry_header.h"
 
 namespace eagerpipe {
@@ -131,6 +132,11 @@ class ReplicatedLog {
                                   SpaceClass space) = 0;
   /// The usage of the partition's holder whose log is fullest.
   virtual LogUsage get_usage(PartitionId partition) const = 0;
+  /// Replaces this shard's claim by one on the holders of the partition. An empty `claim` withdraws it, and needs no
+  /// acquired partition.
+  virtual void set_space_claim(PartitionId /*partition*/, const SpaceClaim& /*claim*/) {}
+  /// The highest claim of any primary on a holder of the partition, as far as the holders have reported it.
+  virtual SpaceClaim get_highest_claim(PartitionId /*partition*/) const { return {}; }
   /// For an entry without a payload that may free space. Null if the log cannot take it now.
   std::unique_ptr<EntryWriter> begin_release_entry(PartitionId partition) {
     return is_writable(partition) ? begin_entry(partition, 0, SpaceClass::kRelease) : nullptr;

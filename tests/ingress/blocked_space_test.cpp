@@ -102,6 +102,22 @@ TEST_F(BlockedSpaceTest, QuarantinedChunksOfManyStreams) {
   expect_default_tenant_to_continue();
 }
 
+TEST_F(BlockedSpaceTest, StreamWithOneQuarantinedChunkContinuesBesideAStalledOneOfItsTenant) {
+  schedule_.partition_count = 1;
+  StreamPlan& stalled = add_stream(100, 50'000, 100ms);
+  stalled.may_need_abort = true;
+  const std::string name = stalled.name;
+  schedule_.stages = {{.defects = {{name, StageCall::kSnapshot, 0, StageDefect::Effect::kCrash}}}};
+  const std::string poisoned_name = add_stream(2, 1000, 20s).name;
+  schedule_.stages[0].defects.push_back({poisoned_name, StageCall::kChunk, 0, StageDefect::Effect::kCrash});
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(23s);
+  ASSERT_EQ(sum_status_field(kIngressRole, "quarantined_chunk_count"), 1);
+  ASSERT_EQ(get_holder(kIngressRole, 0).get_shard_statuses()[0]["role"]["limited_tenants"].size(), 1);
+  EXPECT_EQ(describe_stream(poisoned_name)["result_count"], 2);
+}
+
 TEST_F(BlockedSpaceTest, SimultaneousUnfinishedChunksOfOneTenant) {
   for (int index = 0; index < 60; ++index) {
     StreamPlan& stream = add_stream(1, 200'000);

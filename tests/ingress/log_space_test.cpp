@@ -50,6 +50,25 @@ TEST_P(SharedHolderTest, PrimariesTakeItsStateReserveInTurn) {
 
 INSTANTIATE_TEST_SUITE_P(Loads, SharedHolderTest, testing::Combine(testing::Values(2, 3), testing::Values(20, 300)));
 
+/// The parameter is the time in ms between the starts of two streams.
+class GrowingStreamsTest : public ScriptedClusterTest, public testing::WithParamInterface<int> {};
+
+// Their chunks are further apart than a backoff of a stream with that much state could be.
+TEST_P(GrowingStreamsTest, DoNotShareTheLastSpaceOfAHolder) {
+  schedule_.roles[1].node_count = 2;
+  schedule_.partition_count = 2;
+  const auto snapshot_bytes = static_cast<uint32_t>(schedule_.shard_log_limit_bytes / 7);
+  schedule_.stages = {{.snapshot_bytes = snapshot_bytes, .has_growing_snapshot = true}};
+  for (int index = 0; index < 16; ++index) {
+    add_stream(15, snapshot_bytes / 10, 1500ms, index * GetParam() * 1ms);
+  }
+  start_cluster();
+  cluster_->start_load();
+  EXPECT_TRUE(wait_for_all_results(120s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, GrowingStreamsTest, testing::Values(0, 50));
+
 TEST_F(LogSpaceTest, StreamsOfATenantTakeTurnsAtAFullLog) {
   schedule_.stages = {{.cost_ns_per_byte = 200}};
   for (int index = 0; index < 30; ++index) {
