@@ -5,10 +5,11 @@
 **Cause.** The advice assumed that a minute gives every stream a checkpoint. 0.2.0 takes none while a stream waits for the sink. Stopping the taps
 instead failed too, with both releases: they discard a checkpoint that grows faster than its input while the ingress log lacks half of its capacity.
 
-**Fix.** The message and the manual say to stop the taps, keep the consumers, and close the streams that still lack a checkpoint. A finished stream
-needs no replay.
+**Failed attempt.** The advice to close the streams that still lack a checkpoint worked with 0.2.0. With 0.1.0 they never finished: a stream's last result
+has all of its open flows, and that release cannot store a result in pieces. They still waited for the sink after two minutes, and the upgrade was refused again.
 
-**Cost.** Such a stream's open flows end early.
+**Fix.** The message and the manual say to stop the taps, keep the consumers, and raise `log.limit_bytes` if a stream still lacks a checkpoint. That removes both causes,
+and ends no flow.
 
-**Test.** With the build of 0.2.0, the second upgrade was then accepted and repeated no event. With 0.1.0, the closed streams still waited for
-space in the 16 MiB sink after 3 s, and the upgrade was refused again; that run did not wait longer. CI has neither build.
+**Test.** With the builds of 0.1.0 and 0.2.0 and 256 MiB logs, every stream had its checkpoint after the minute, the second upgrade was accepted, and each query had
+one event. CI has neither build, so `test_refusal_changes_no_data_and_ends_at_a_recovery` checks only the message.

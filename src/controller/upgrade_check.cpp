@@ -39,9 +39,9 @@ std::string describe_upgrade_refusal(const Membership& membership) {
              : fmt::format(
                    "the upgrade is refused, and has changed no data: for {} open streams, the sink has deleted "
                    "results that follow the last checkpoint, so events could be repeated or lost. Stop the taps, "
-                   "run the previous release again for a minute with its consumers, `stream close` each stream whose "
-                   "checkpoint_count is still below "
-                   "its result_count, and then repeat the upgrade. If a stream is stuck there, "
+                   "run the previous release again for a minute with its consumers, and then repeat the upgrade. If a "
+                   "stream's checkpoint_count stays below its result_count, first raise log.limit_bytes of the ingress "
+                   "and sink nodes. If a stream is stuck even then, "
                    "`cluster recover --accept-data-loss` continues this upgrade",
                    count);
 }

@@ -46,9 +46,9 @@ def test_refusal_changes_no_data_and_ends_at_a_recovery(start_cluster, tmp_path)
     with restore_archive(ARCHIVE_DIRECTORY / REFUSED_ARCHIVE, cluster, directory, "disks", should_start=False):
         up = cluster.start("up", "--detach", stderr=subprocess.PIPE, text=True)
         assert "for 1 open streams, the sink has deleted results" in up.stderr.readline()
-        assert (
-            "run the previous release again" in cluster.request("controller-0", "/controller/status", {})["problems"][0]
-        )
+        problem = cluster.request("controller-0", "/controller/status", {})["problems"][0]
+        assert "run the previous release again" in problem
+        assert "raise log.limit_bytes" in problem
         archived_files = read_node_files(directory / "cluster")
         assert any("segment" in path.name for path in archived_files)
         assert archived_files.items() <= read_node_files(cluster.directory).items()
