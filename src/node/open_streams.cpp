@@ -11,7 +11,7 @@ using Counts = std::map<uint64_t, uint64_t>;
 Counts list_checkpoint_counts(const LogShard& log) {
   Counts counts;
   std::map<uint64_t, bool> open_flags;
-  log.visit_recovered_entries([&](const EntryView& entry) {
+  log.visit_recovered_entries([&](const EntryView& entry, bool /*has_gap*/) {
     const uint64_t stream_id = entry.key & ~kEntryKindMask;
     const IngressEntryKind kind = get_ingress_entry_kind(entry.key);
     if (kind == IngressEntryKind::kRecord && !entry.metadata.empty()) {
@@ -36,7 +36,11 @@ Counts list_deleted_counts(const LogShard& log) {
     bool is_ended = false;
   };
   std::map<uint64_t, Stream> streams;
-  log.visit_recovered_entries([&](const EntryView& entry) {
+  log.visit_recovered_entries([&](const EntryView& entry, bool has_gap) {
+    // A copy that was being backfilled or dropped lacks results that are not deleted.
+    if (has_gap) {
+      return;
+    }
     const SinkEntryKind kind = get_sink_entry_kind(entry.key);
     if (kind == SinkEntryKind::kStream && !entry.metadata.empty()) {
       const auto state = decode<StreamEntry>(entry.metadata);

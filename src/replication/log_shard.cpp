@@ -91,7 +91,7 @@ class MappedLogShard final : public LogShard {
 
   bool had_unidentified_entries() const override { return had_unidentified_entries_; }
 
-  void visit_recovered_entries(const std::function<void(const EntryView&)>& visitor) const override {
+  void visit_recovered_entries(const std::function<void(const EntryView&, bool)>& visitor) const override {
     for (size_t partition = 0; partition < store_.get_partition_count(); ++partition) {
       const PartitionCopy::Entries& entries = store_.get_partition(partition).get_entries();
       std::map<uint64_t, EntryIndex> released_ends;
@@ -103,7 +103,7 @@ class MappedLogShard final : public LogShard {
       }
       for (const auto& [index, entry] : entries) {
         if (index >= released_ends[entry->fields.key]) {
-          visitor(entry->get_view());
+          visitor(entry->get_view(), !store_.get_partition(partition).header.gap.is_empty());
         }
       }
     }

@@ -48,8 +48,9 @@ class LogShard : public ReplicatedLog {
   virtual void start(const ShardContext& context, PartitionTable table, const RoutingSettings& routing) = 0;
   /// Whether the log was opened with entries of a release that stored no LogIdentity. Any thread may call it.
   virtual bool had_unidentified_entries() const = 0;
-  /// Before `start`: the entries of all copies, as if each were committed, in the order of their indexes.
-  virtual void visit_recovered_entries(const std::function<void(const EntryView&)>& visitor) const = 0;
+  /// Before `start`: the entries of all copies, as if each were committed, in the order of their indexes. The
+  /// second argument of `visitor` says whether the entry's copy may lack live entries.
+  virtual void visit_recovered_entries(const std::function<void(const EntryView&, bool)>& visitor) const = 0;
   /// For the next heartbeat. Needs `start`.
   virtual LogReport get_report() const = 0;
   /// Needs `start`.
