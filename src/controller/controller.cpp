@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "controller/map_clock.h"
 #include "controller/map_history.h"
 #include "controller/partition_repair.h"
 #include "controller/upgrade_check.h"
@@ -119,6 +120,7 @@ void Controller::tick() {
     next_move_time_ = membership_.get_time() + kLoadControl.move_interval;
   }
   bool is_changed = update_identity();
+  is_changed |= adjust_map_clock(draft_, loop_);
   is_changed |= membership_.update_nodes(draft_);
   link_faults_.update(draft_, membership_);
   for (LogRole& role : roles_) {
@@ -257,6 +259,7 @@ void Controller::start_term() {
   if (draft_.version > 0) {
     // The stored map is ahead if it is of another lineage.
     draft_.version = std::max(draft_.version, stored_map_->version);
+    adjust_map_clock(draft_, loop_);
     draft_.version = choose_first_term_version(draft_, loop_);
   } else {
     draft_.lineage = loop_.generate_random() | 1U;
@@ -279,7 +282,7 @@ void Controller::end_restore() {
 RoleView Controller::update_role_view(LogRole& role) {
   RoleView view{role.name, draft_.nodes, std::vector<NodeObservation>(draft_.nodes.size()), &role.estimator.get_load()};
   if (role.name == kSinkRole) {
-    view.index_offset = std::max<int64_t>(loop_.get_wall_time_s(), 0) * (1s / 1us);
+    view.index_offset = get_map_time_us(draft_, loop_);
   }
   for (size_t id = 0; id < stored_map_->nodes.size(); ++id) {
     if (draft_.nodes[id].role == role.name && has_failed(stored_map_->nodes[id], draft_.nodes[id])) {

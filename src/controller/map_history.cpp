@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/map_clock.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -9,8 +11,6 @@ namespace {
 /// the clock is behind, or if two terms start within one second.
 constexpr uint64_t kVersionGap = 100'000;
 constexpr uint64_t kMinAssignedVersion = 1'000'000'000'000;
-/// Far above the rate of map updates. Versions stay below 2^53, which JSON readers need, until the year 2255.
-constexpr uint64_t kVersionsPerSecond = 1'000'000;
 
 uint64_t skip_versions(uint64_t base_version, uint64_t min_version, EventLoop& loop) {
   return std::max(base_version + kVersionGap, min_version) + loop.generate_random() % kVersionGap;
@@ -51,7 +51,8 @@ std::optional<uint64_t> find_covered_version(const NodeInfo& node, const Cluster
 }  // namespace
 
 uint64_t choose_first_term_version(const ClusterMap& base, EventLoop& loop) {
-  return skip_versions(base.version, base.has_holders() ? loop.get_wall_time_s() * kVersionsPerSecond : 0, loop);
+  // One per microsecond is far above the rate of updates. It stays below 2^53, which JSON readers need, until 2255.
+  return skip_versions(base.version, base.has_holders() ? get_map_time_us(base, loop) : 0, loop);
 }
 
 uint64_t choose_first_assignment_version(uint64_t base_version, EventLoop& loop) {

@@ -203,6 +203,8 @@ struct ClusterMap {
   uint64_t ballot = 0;
   /// A log has had an entry, or a request has edited the map. No map of another lineage replaces this one then.
   bool has_data = false;
+  /// The wall time at which the map's clock, which a leader had set ahead, is right again (controller/map_clock.h).
+  uint64_t clock_catch_up_time_us = 0;
 
   /// CRC-32C of tenant, a zero byte and name, modulo the partition count.
   PartitionId get_partition(std::string_view tenant, std::string_view stream_name) const;

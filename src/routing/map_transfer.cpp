@@ -73,6 +73,7 @@ struct MapDelta {
   uint64_t lineage = 0;
   uint64_t ballot = 0;
   bool has_data = false;
+  uint64_t clock_catch_up_time_us = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -95,6 +96,7 @@ struct MapDelta {
         serialize_appended(archive, partition.branch_id, partition.parent_branch_id, partition.min_last_index);
       }
     }
+    serialize_appended(archive, clock_catch_up_time_us);
   }
 
   struct Extensions {
@@ -161,6 +163,7 @@ std::shared_ptr<const ClusterMap> apply_delta(const ClusterMap& base, MapDelta d
   if (delta.has_lineage) {
     map->lineage = delta.lineage;
     map->ballot = delta.ballot;
+    map->clock_catch_up_time_us = delta.clock_catch_up_time_us;
   }
   map->has_data = delta.has_lineage ? delta.has_data : map->has_holders();
   return map;
@@ -181,7 +184,8 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const Pee
                   .has_lineage = true,
                   .lineage = map.lineage,
                   .ballot = map.ballot,
-                  .has_data = map.has_data};
+                  .has_data = map.has_data,
+                  .clock_catch_up_time_us = map.clock_catch_up_time_us};
   if (audience.kind == CredentialKind::kNode) {
     fields.pipelines = {base.pipelines, map.pipelines};
     fields.revoked_credential_ids = {base.revoked_credential_ids, map.revoked_credential_ids};

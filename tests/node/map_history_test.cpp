@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "controller/map_clock.h"
 #include "tests/node/control_plane_fixture.h"
 
 namespace eagerpipe {
@@ -250,6 +251,48 @@ TEST_F(MapHistoryTest, AbandonedMapOfALeaderWhoseClockWasAheadLosesToAcknowledge
   for (const std::string& name : kOldHolders) {
     EXPECT_THAT(list_consumers(name), ElementsAre("before", "after")) << name;
   }
+}
+
+TEST_F(MapHistoryTest, RestoredMapFollowsTheAbandonedRunAfterAClockWasAhead) {
+  const auto get_version = [this] { return nodes.at("ingress-2").agent.get_map()->version; };
+  kill_nodes(kOldHolders);
+  for (const std::string& name : kOldHolders) {
+    edit_saved_map(
+        name, [this](ClusterMap& map) { map.version = get_map_time_us(map, get_process("controller")) + 24h / 1us; });
+  }
+  restore_store({});
+  start_nodes(kOldHolders);
+  simulation.run_for(5s);
+  const auto backup = std::pair(stored_map, disks);
+  for (int term = 0; term < 4; ++term) {
+    restore_store(std::vector(stored_map));
+    simulation.run_for(3s);
+  }
+  const uint64_t abandoned_version = get_version();
+  kill_nodes(kOldHolders);
+  for (const std::string& name : kOldHolders) {
+    disks[name] = backup.second.at(name);
+  }
+  restore_store(backup.first);
+  start_nodes(kOldHolders);
+  simulation.run_for(5s);
+  EXPECT_GT(get_version(), abandoned_version);
+}
+
+TEST(MapClockTest, AdvancesFromAnIndexOffsetThatIsAheadUntilItIsRightAgain) {
+  Simulation simulation(1);
+  EventLoop& loop = simulation.add_process("controller").get_loop();
+  ClusterMap map;
+  const uint64_t index_offset = get_map_time_us(map, loop) + 60s / 1us;
+  map.sink_partitions = {{.index_offset = index_offset}};
+  ASSERT_TRUE(adjust_map_clock(map, loop));
+  const uint64_t adjusted_time_us = get_map_time_us(map, loop);
+  EXPECT_GE(adjusted_time_us, index_offset);
+  simulation.run_for(1s);
+  EXPECT_GT(get_map_time_us(map, loop), adjusted_time_us);
+  EXPECT_FALSE(adjust_map_clock(map, loop));
+  simulation.run_for(135s);
+  EXPECT_EQ(get_map_time_us(map, loop), get_map_time_us({}, loop));
 }
 
 TEST_F(MapHistoryTest, RecoveryWithoutAnyHolderDoesNotContinueAnOldStore) {

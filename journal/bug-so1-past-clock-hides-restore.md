@@ -1,0 +1,20 @@
+# SO1: after one start with a clock that was ahead, a later restore skipped results
+
+**Found by** a model tester. The clock was right again before the backup. After its restore, `export` omitted 55 of 100 new results with exit status 0, and a
+running tap never followed the restored map.
+
+**Cause.** Sink indexes and map versions start at the wall time, so that a restored run continues above the abandoned one. Both never fall. While they were ahead of the
+clock, a start therefore skipped nothing, and both runs used the same numbers.
+
+**Fix.** A leader that finds a time in the map which is over 10 s ahead stores when its own clock will have caught up. Until then the map's clock runs at half
+speed from that time. Every later backup has that value, so its runs are ordered again.
+
+**Rejected.** A random skip at each start makes the numbers unique, but leaves half of the restored runs below the abandoned one, where taps wait and readers are refused.
+A constant offset never ends, so backups from before the wrong clock would stay behind for good.
+
+**Limit.** A backup that was taken before any leader had the right clock lacks the value, and each run from it chooses a random one. That is a clock which is behind that of the
+backup, which the manual excludes.
+
+**Cost.** 8 bytes per map update.
+
+**Tests.** `MapHistoryTest.RestoredMapFollowsTheAbandonedRunAfterAClockWasAhead`, `MapClockTest`.
