@@ -22,6 +22,12 @@ waits 30 s, as a closed flow does, and so does a SYN that only the peer's old pa
 on reused ports can come up to 60 s late. The wait is still 1 s while flows hold 1/8 of the state limit, so that it evicts none.
 Tests: `TcpConnection.LongLagOnReusedPorts*` and `LagOfSeconds*`.
 
+The tester's model then showed three more errors with short lags. A lagging copy of a SYN started the next connection; the first copy of a SYN
+stayed in the old flow if that flow's close came between the copies; and in a one-way capture, a lone SYN-ACK joined the previous flow. Of its
+20,000 cases, those with a wrong packet or flow count fell from 309 to 121; with a lag of 3 s, from 2,304 to 120 of 5,000. The rest that was
+examined are refusals and resets that a lagging SYN meets, or of which the capture has nothing else.
+Tests: `RepeatedSynsStayInTheirConnections*` and `EachSynAckForAnotherSyn*`.
+
 No bound can be enough. Until the lagging packet comes, the capture equals a one-way capture, whose flow event must be written at some time
 and cannot be withdrawn: `KnownIssue.LagOfAMinuteOnReusedPorts*`. A copy of a refused SYN that lags equals a retry with the same number.
 The limit of 1,024 segments has no such proof. Keeping the old connection as a second flow of its group would lift it, but was not tried: a

@@ -41,6 +41,12 @@ bool is_initial_syn(const CandidateSegment& candidate) {
   return (candidate.decode_segment().tcp_flags & (kSyn | kAck)) == kSyn;
 }
 
+/// Whether `candidate` is a SYN, or a SYN-ACK for another SYN than that of `flow`.
+bool starts_other_handshake(const Flow& flow, const CandidateSegment& candidate) {
+  const DecodedPacket packet = candidate.decode_segment();
+  return (packet.tcp_flags & kSyn) != 0 && !answers_own_syn(flow, flow.get_direction(candidate.source_index), packet);
+}
+
 uint64_t compute_first_flow_id(const StreamInfo& stream) {
   const Bytes identity = encode(stream);
   return XXH3_64bits(identity.data(), identity.size());
@@ -153,7 +159,8 @@ void FlowTracker::add_disputed_segment(Flow& flow, uint8_t source_index, const D
     // Without any answer so far, each SYN was an attempt of its own.
     const bool accepts_each_syn = verdict == CandidateVerdict::kConfirmed && flow.get_state() == FlowState::kNew;
     resolve_candidates(flow, [&](const CandidateSegment& candidate) {
-      return get_verdict(candidate) == CandidateVerdict::kConfirmed || (accepts_each_syn && is_initial_syn(candidate));
+      return get_verdict(candidate) == CandidateVerdict::kConfirmed ||
+             (accepts_each_syn && starts_other_handshake(flow, candidate));
     });
     if (flow.has_waiting_segments()) {
       return add_disputed_segment(flow, source_index, packet, origin, time_ns);

@@ -107,6 +107,11 @@ CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candi
       (held.tcp_flags & (kSyn | kAck)) == (kSyn | kAck) && held.acknowledgment_number == get_data_sequence(packet)) {
     return kConfirmed;
   }
+  // The old connection's close can lag behind the first copy of the next SYN.
+  if (!is_reply && flow.is_closed() && (packet.tcp_flags & (kSyn | kAck)) == kSyn &&
+      (held.tcp_flags & (kSyn | kAck)) == kSyn && packet.sequence_number == held.sequence_number) {
+    return kConfirmed;
+  }
   if (is_reply ? (packet.tcp_flags & kAck) == 0 : (packet.tcp_flags & kSyn) != 0) {
     return kUndecided;
   }
@@ -135,9 +140,11 @@ bool answers_next_connection(const Flow& flow, const CandidateSegment& first, co
   // If both connections have the same numbers, the order in the capture decides.
   const Direction direction = get_opposite(leading_direction);
   if ((packet.tcp_flags & kSyn) != 0) {
+    const bool repeats_syn = !has_acknowledgment && flow.tcp[direction].is_started != 0 &&
+                             first.decode_segment().acknowledgment_number != get_data_sequence(packet);
     return (has_acknowledgment && distance == 0) ||
            classify_segment(flow, direction, packet) != SegmentClass::kCurrentConnection ||
-           !(answers_own_syn(flow, direction, packet) || is_acknowledged_syn(flow, direction, packet));
+           !(repeats_syn || answers_own_syn(flow, direction, packet) || is_acknowledged_syn(flow, direction, packet));
   }
   // A fast sender's next connection can start within the numbers that this one still acknowledges.
   const bool continues_direction =

@@ -507,5 +507,39 @@ TEST(TcpConnection, TinyFirstSegmentsWithoutASynLoseNoByte) {
   }
 }
 
+std::vector<uint64_t> list_packet_counts(const std::vector<std::string>& frames) {
+  std::vector<uint64_t> counts;
+  for (const ReportedFlow& flow : reassemble_frames(frames).flows) {
+    counts.push_back(flow.counters.directions[kToServer].packet_count +
+                     flow.counters.directions[kToClient].packet_count);
+  }
+  return counts;
+}
+
+TEST(TcpConnection, RepeatedSynsStayInTheirConnectionsIfADirectionLags) {
+  std::vector<std::string> frames;
+  for (Connection connection : {Connection().send_segment(kToClient, "", kRst | kAck),
+                                Connection(0x90000000, 0x20000000).exchange_messages()}) {
+    frames.push_back(connection.frames.front());
+    frames.insert(frames.end(), connection.frames.begin(), connection.frames.end());
+  }
+  for (size_t lag_count = 0; lag_count < frames.size(); ++lag_count) {
+    EXPECT_THAT(list_packet_counts(delay_direction(frames, kToClient, lag_count)), ElementsAre(5, 7)) << lag_count;
+  }
+  frames.erase(frames.begin() + 4);  // A SYN after a RST would be a retry.
+  for (size_t lag_count = 0; lag_count < frames.size(); ++lag_count) {
+    EXPECT_THAT(list_packet_counts(delay_direction(frames, kToServer, lag_count)), ElementsAre(4, 7)) << lag_count;
+  }
+}
+
+TEST(TcpConnection, EachSynAckForAnotherSynIsAFlowInAOneWayCapture) {
+  std::vector<std::string> frames;
+  for (const uint32_t number : {0x10000000U, 0x50000000U, 0x90000000U}) {
+    frames.push_back(make_tcp_frame(kToClient, kSyn | kAck, number, "", number / 2));
+  }
+  frames.push_back(make_tcp_frame(kToClient, kFin | kAck, 0x90000001, "", 0x48000000));
+  EXPECT_THAT(list_packet_counts(frames), ElementsAre(1, 1, 2));
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing
