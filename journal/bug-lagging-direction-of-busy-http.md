@@ -10,6 +10,10 @@
 `max_buffered_bytes` the queues are first trimmed to 256.
 
 **Failed attempt.** With 1 s for every flow, `Http2.RequestsOfAOneWayCaptureDoNotAllWaitForItsEnd` failed: all events of a short one-way
-capture waited. The time is 0.25 s until both directions have had payload.
+capture waited. The time is 0.5 s until both directions have had payload; `dumpcap` writes an interface's packets in batches of 0.25 s.
+
+**SE5.** A model tester showed the bug with `dumpcap` on two interfaces, and that the connection never recovered: dropping a response gave up
+the pairing by order, although no byte was lost. Dropped responses are now counted, as released requests were, so only their own statuses
+are missing (`PacketLoss.ResponsesThatWaitTooLongCostOnlyTheirOwnStatuses`).
 
 **Tests.** `PacketLoss.LaggingDirectionOfABusyConnectionLosesNoStatus` and `MessagesThatWaitForALaggingDirectionStopNoDecoding`.

@@ -116,10 +116,13 @@ bool starts_with_http2_settings(ByteView bytes) {
   if (bytes.size() < kFrameHeaderBytes || bytes[3] != kSettingsFrame) {
     return false;
   }
-  // An empty frame is valid too, but its eight zero bytes are common in other protocols.
+  // The eight zero bytes of an empty frame are common in other protocols, so another frame must follow.
+  if (to_text(bytes).starts_with(kEmptyHttp2Settings)) {
+    return bytes.size() >= 2 * kFrameHeaderBytes && parse_frame_header(bytes.subspan(kFrameHeaderBytes)).is_plausible();
+  }
   const FrameHeader header = parse_frame_header(bytes);
-  return header.payload_bytes > 0 && header.payload_bytes < 256 && header.payload_bytes % kSettingBytes == 0 &&
-         header.flags == 0 && header.stream_id == 0;
+  return header.payload_bytes < 256 && header.payload_bytes % kSettingBytes == 0 && header.flags == 0 &&
+         header.stream_id == 0;
 }
 
 bool starts_with_http2_frames(ByteView bytes) {
@@ -128,6 +131,26 @@ bool starts_with_http2_frames(ByteView bytes) {
   return header.is_plausible() && header.type != kContinuationFrame &&
          (end == bytes.size() ||
           (end + kFrameHeaderBytes <= bytes.size() && parse_frame_header(bytes.subspan(end)).is_plausible()));
+}
+
+std::optional<Direction> detect_http2_direction(ByteView bytes) {
+  // The indexed fields of HPACK's static table for GET and POST, and for the statuses 200 to 500.
+  constexpr uint32_t kGetField = 0x82;
+  constexpr uint32_t kPostField = 0x83;
+  constexpr uint32_t kFirstStatusField = 0x88;
+  constexpr uint32_t kLastStatusField = 0x8e;
+  while (starts_with_http2_frames(bytes)) {
+    const FrameHeader header = parse_frame_header(take_prefix(bytes, kFrameHeaderBytes));
+    WireReader reader(take_prefix(bytes, header.payload_bytes));
+    if (header.type == kHeadersFrame && (header.flags & kEndHeadersFlag) != 0 && header.stream_id % 2 == 1) {
+      reader.read_bytes(((header.flags & kPaddedFlag) != 0 ? 1 : 0) + ((header.flags & kPriorityFlag) != 0 ? 5 : 0));
+      const uint32_t field = reader.read_integer(1);
+      if (field == kGetField || field == kPostField || (field >= kFirstStatusField && field <= kLastStatusField)) {
+        return field <= kPostField ? kToServer : kToClient;
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 Http2Analyzer::Http2Analyzer() {

@@ -13,12 +13,17 @@ namespace eagerpipe {
 
 /// The first line of a client's connection preface.
 inline constexpr std::string_view kHttp2PrefaceLine = "PRI * HTTP/2.0";
+/// The shortest connection preface of a server.
+inline constexpr std::string_view kEmptyHttp2Settings{"\0\0\0\4\0\0\0\0\0", 9};
 
 /// Whether `bytes` start with the header of a SETTINGS frame that can be a server's connection preface.
 bool starts_with_http2_settings(ByteView bytes);
 
 /// Whether `bytes` start with a whole frame that they end with, or that another frame's header follows.
 bool starts_with_http2_frames(ByteView bytes);
+
+/// The direction of `bytes`, if they start with frames of which one starts a request or a response.
+std::optional<Direction> detect_http2_direction(ByteView bytes);
 
 /// Cleartext HTTP/2 (RFC 9113), from after kHttp2PrefaceLine and from the server's first frame. Emits one event for
 /// each request, when the response of its stream or the flow ends. After a gap that is not within a
@@ -31,6 +36,8 @@ class Http2Analyzer {
   void skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);
   /// Bytes of `direction` were not read.
   void lose_frames(Direction direction);
+  /// The same, with an anomaly.
+  void report_loss(Direction direction, AnalyzerContext& context);
   /// Precedes the client's payload: what its segment acknowledges, and where the server's captured bytes end.
   void compare_positions(int64_t acknowledgment_number, int64_t response_end_sequence_number);
   void trim_queues(AnalyzerContext& context);
@@ -101,7 +108,6 @@ class Http2Analyzer {
   void insert_exchange(Exchange exchange);
   Exchange take_exchange(Direction direction, Exchanges::iterator position);
   std::vector<Exchange> list_exchanges() const;
-  void report_loss(Direction direction, AnalyzerContext& context);
 
   std::array<Side, 2> sides_;
   /// The requests and the responses that wait, and their memory.

@@ -256,16 +256,20 @@ bool HttpAnalyzer::read_start_line(Direction direction, std::string_view& input,
   }
   if (side.lines.get_partial_line().empty() && side.can_start_message) {
     if (direction == kToClient && side.message.preceding_loss == Loss::kNone &&
-        (context.flow.app_protocol == AppProtocol::kHttp2 || starts_with_http2_settings(to_bytes(input)))) {
+        (context.flow.app_protocol == AppProtocol::kHttp2 || input == kEmptyHttp2Settings ||
+         starts_with_http2_settings(to_bytes(input)))) {
       begin_http2(kToClient);
       return true;
     }
-    // A proxy's reply or the server's preface may precede it.
-    if (direction == kToClient && sides_[kToServer].phase == Phase::kHttp2 &&
+    // A proxy's reply or a lost preface may precede it.
+    const bool has_loss = side.message.preceding_loss != Loss::kNone;
+    if ((direction == kToClient || has_loss) &&
+        (sides_[direction ^ 1].phase == Phase::kHttp2 || context.flow.app_protocol == AppProtocol::kHttp2) &&
         starts_with_http2_frames(to_bytes(input))) {
-      begin_http2(kToClient);
-      if (side.message.preceding_loss != Loss::kNone) {
-        require_http2().lose_frames(kToClient);
+      begin_http2(direction);
+      if (has_loss) {
+        direction == kToClient ? require_http2().lose_frames(direction)
+                               : require_http2().report_loss(direction, context);
       }
       return true;
     }

@@ -65,6 +65,14 @@ void HttpMatcher::add_request(HttpMessage request, int64_t response_end_sequence
   has_pipelining_ |= is_at_most(request.acknowledgment_number, previous_acknowledgment);
   request_bytes_ += get_request_bytes(request);
   requests_.push_back(std::move(request));
+  if (skipped_request_count_ > 0) [[unlikely]] {
+    if (requests_.front().preceding_loss == Loss::kNone) {
+      --skipped_request_count_;
+      complete_oldest_request(judge_oldest_request(context.flow), {}, context);
+      return;
+    }
+    lose_alignment(context);
+  }
   match_messages(context);
 }
 
@@ -106,8 +114,11 @@ void HttpMatcher::release_oldest_request(AnalyzerContext& context) {
 }
 
 void HttpMatcher::release_oldest_response(AnalyzerContext& context) {
-  take_oldest_response();
-  lose_alignment(context);
+  if (take_oldest_response().preceding_loss == Loss::kNone && state_ == State::kAligned) {
+    ++skipped_request_count_;
+  } else {
+    lose_alignment(context);
+  }
 }
 
 HttpMessage HttpMatcher::take_oldest_response() {
@@ -234,7 +245,8 @@ void HttpMatcher::discard_oldest_response(AnalyzerContext& context) {
       is_at_most(answered_sequence_number_, request.loss_sequence_number)) {
     ++surplus_response_count_;
   }
-  release_oldest_response(context);
+  lose_alignment(context);
+  take_oldest_response();
 }
 
 HttpMatcher::Evidence HttpMatcher::judge_oldest_request(const FlowDescription& flow) const {
@@ -293,7 +305,7 @@ bool HttpMatcher::is_conclusive_pause(int64_t idle_ns) const {
 
 void HttpMatcher::lose_alignment(AnalyzerContext& context) {
   state_ = State::kUnaligned;
-  skipped_response_count_ = 0;
+  skipped_response_count_ = skipped_request_count_ = 0;
   if (has_pipelining_) {
     revoke_tentative_pairs(context);
   }

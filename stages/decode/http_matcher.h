@@ -129,7 +129,7 @@ class HttpMatcher {
       archive(has_request_loss_, has_anchor_, answered_request_kind_);
     }
     if (version >= 5) {
-      archive(is_head_answered_, body_end_sequence_number_, has_skipped_body_text_);
+      archive(is_head_answered_, body_end_sequence_number_, has_skipped_body_text_, skipped_request_count_);
       const auto serialize_message = [&](HttpMessage& message) {
         archive(message.follows_omitted_body, message.body_end_sequence_number);
       };
@@ -219,6 +219,8 @@ class HttpMatcher {
   int64_t surplus_response_count_ = 0;
   /// Responses still to come for requests that were completed early because requests_ was full.
   uint32_t skipped_response_count_ = 0;
+  /// Requests still to come for responses that were dropped because responses_ was full.
+  uint32_t skipped_request_count_ = 0;
   State state_ = State::kAligned;
   RequestKind answered_request_kind_ = RequestKind::kUnknown;
   /// The client has sent a request while another was unanswered.

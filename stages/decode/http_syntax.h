@@ -26,8 +26,8 @@ inline int64_t get_elapsed_ns(int64_t start_ns, int64_t end_ns) {
 /// Whether the other half of a message from `time_ns` can still come, because the capture records a direction late.
 inline bool may_lag(int64_t time_ns, const AnalyzerContext& context) {
   constexpr int64_t kMaxLagNs = 1'000'000'000;
-  // Every message of a one-way capture waits this long in vain.
-  constexpr int64_t kMaxOneWayLagNs = 250'000'000;
+  // Every message of a one-way capture waits this long in vain. dumpcap writes batches of half as long.
+  constexpr int64_t kMaxOneWayLagNs = 500'000'000;
   const bool is_two_way = context.flow.has_payload(kToServer) && context.flow.has_payload(kToClient);
   return get_elapsed_ns(time_ns, context.time_ns) < (is_two_way ? kMaxLagNs : kMaxOneWayLagNs);
 }

@@ -1,5 +1,6 @@
 #include "stages/decode/login_analyzer.h"
 
+#include "stages/decode/login_detector.h"
 #include "stages/events/text.h"
 
 namespace eagerpipe {
@@ -12,12 +13,21 @@ bool LoginAnalyzer::process(Direction direction, ByteView payload, AnalyzerConte
       const size_t size = std::min<uint64_t>(message_bytes_, input.size());
       input.remove_prefix(size);
       skip(direction, size, context);
-    } else if (const auto line = lines_.take_line(input, context.scratch.line);
-               line && !skip_message_line(*line) && !process_command(*line, context)) {
+    } else if (const auto line = lines_.take_line(input, context.scratch.line); line && !process_line(*line, context)) {
       return false;
     }
   }
   return true;
+}
+
+bool LoginAnalyzer::process_line(std::string_view line, AnalyzerContext& context) {
+  if (phase_ == Phase::kAfterGap && get_protocol(context.flow) == AppProtocol::kImap) {
+    if (!is_imap_command(line)) {
+      return false;  // The end of a literal cannot be recognized.
+    }
+    phase_ = Phase::kCommands;
+  }
+  return skip_message_line(line) || process_command(line, context);
 }
 
 bool LoginAnalyzer::skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context) {
@@ -30,12 +40,15 @@ bool LoginAnalyzer::skip(Direction direction, uint64_t gap_bytes, AnalyzerContex
     phase_ = Phase::kCommands;
     return true;
   }
-  // A message may have begun in the gap. Only an IMAP literal has no end that can be recognized.
   const AppProtocol protocol = get_protocol(context.flow);
   lines_.clear();
   message_bytes_ = 0;
-  phase_ = protocol == AppProtocol::kSmtp ? Phase::kMessage : phase_;
-  return protocol != AppProtocol::kImap;
+  if (protocol == AppProtocol::kSmtp) {
+    phase_ = phase_ == Phase::kMessage || phase_ == Phase::kPossibleMessage ? Phase::kMessage : Phase::kAfterGap;
+  } else if (protocol == AppProtocol::kImap) {
+    phase_ = Phase::kAfterGap;
+  }
+  return true;
 }
 
 void LoginAnalyzer::process_reply(std::string_view line) {
@@ -48,13 +61,15 @@ void LoginAnalyzer::process_reply(std::string_view line) {
 }
 
 bool LoginAnalyzer::skip_message_line(std::string_view line) {
-  if (phase_ == Phase::kPossibleMessage) {
+  if (phase_ == Phase::kPossibleMessage || phase_ == Phase::kAfterGap) {
     // The capture may lack the reply. A message starts with a header field, which is no command.
     const std::string_view word = line.substr(0, line.find(' '));
     const bool is_command =
         (is_one_of(word, {"AUTH"}) && std::ranges::count(line, ' ') <= 2) ||
         is_one_of(word, {"DATA", "EHLO", "HELO", "MAIL", "NOOP", "QUIT", "RCPT", "RSET", "STARTTLS"});
-    phase_ = std::exchange(is_data_accepted_, false) || !is_command ? Phase::kMessage : Phase::kCommands;
+    // The bytes after a gap wait, so the server's replies to later commands precede them.
+    const bool is_accepted = phase_ == Phase::kPossibleMessage && std::exchange(is_data_accepted_, false);
+    phase_ = is_accepted || !is_command ? Phase::kMessage : Phase::kCommands;
   }
   const bool is_in_message = phase_ == Phase::kMessage;
   phase_ = is_in_message && line == "." ? Phase::kCommands : phase_;

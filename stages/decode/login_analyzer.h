@@ -36,12 +36,16 @@ class LoginAnalyzer : public AnalyzerDefaults {
     kMessage,
     /// After the size of an IMAP literal that the server may refuse.
     kPossibleLiteral,
+    /// After a gap of SMTP or IMAP, in which a message may have begun.
+    kAfterGap,
   };
 
   AppProtocol get_protocol(const FlowDescription& flow) const {
     return tunneled_protocol_ == AppProtocol::kUnknown ? flow.app_protocol : tunneled_protocol_;
   }
   void process_reply(std::string_view line);
+  /// Returns false if no login can follow.
+  bool process_line(std::string_view line, AnalyzerContext& context);
   /// Returns whether `line` belongs to an SMTP message, whose lines are no commands.
   bool skip_message_line(std::string_view line);
   /// Returns false after a login.

@@ -79,6 +79,10 @@ AppProtocol get_line_protocol(uint16_t port) {
   return match == kPorts.end() ? kUnknown : match->second;
 }
 
+bool is_imap_command(std::string_view line) {
+  return parse_imap_command(line) != ImapCommand::kNone;
+}
+
 AppProtocol LoginDetector::add_line(Direction direction, std::string_view line, AppProtocol port_protocol,
                                     int64_t time_ns) {
   // Programs end their commands with CRLF.

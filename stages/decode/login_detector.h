@@ -11,6 +11,9 @@ namespace eagerpipe {
 /// SSH, or the protocol with logins, whose usual port is `port`.
 AppProtocol get_line_protocol(uint16_t port);
 
+/// Whether `line`, without its line end, is an IMAP command whose syntax is rare in other text.
+bool is_imap_command(std::string_view line);
+
 /// Detects FTP, POP3, IMAP and SMTP by the lines of a flow or of a CONNECT tunnel. A line of a log or a text file can
 /// have the syntax of a command, so the port, the greeting or the client's other lines must confirm it.
 struct LoginDetector {

@@ -234,6 +234,9 @@ Detection detect_protocol_at_segment(const FlowIdentity& flow, ByteView segment)
   if (to_text(segment).starts_with(kHttp2PrefaceLine)) {
     return {kHttp2, kToServer};
   }
+  if (const std::optional<Direction> direction = detect_http2_direction(segment)) {
+    return {kHttp2, direction};
+  }
   WireReader reader(segment);
   const uint32_t size = reader.read_integer(2);
   ByteView rest = reader.get_remaining();

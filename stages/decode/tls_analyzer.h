@@ -3,6 +3,7 @@
 #include <cereal/types/array.hpp>
 
 #include "stages/decode/analyzer.h"
+#include "stages/events/tls_retry.h"
 
 namespace eagerpipe {
 
@@ -11,6 +12,7 @@ inline constexpr size_t kClientHelloStartBytes = 6;
 
 /// Whether `payload` starts with a TLS handshake record that starts a ClientHello.
 inline bool starts_with_client_hello(ByteView payload) {
+  payload = skip_record_before_client_hello(payload);
   return payload.size() >= kClientHelloStartBytes && payload[0] == 22 && payload[1] == 3 && payload[2] <= 4 &&
          payload[5] == kClientHelloType;
 }

@@ -84,8 +84,10 @@ void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& or
   Flow& flow = found == nullptr ? create_flow(key, source_index, packet, time_ns) : *found;
   flow.is_recently_used = found == nullptr ? 0 : 1;
   change_flow(flow, [&] {
-    if (flow.has_waiting_segments() || classify_segment(flow, flow.get_direction(source_index), packet) !=
-                                           SegmentClass::kCurrentConnection) [[unlikely]] {
+    const Direction direction = flow.get_direction(source_index);
+    if ((flow.has_waiting_segments() ||
+         classify_segment(flow, direction, packet) != SegmentClass::kCurrentConnection) &&
+        !is_earlier_copy_of_syn(flow, direction, packet, time_ns)) [[unlikely]] {
       add_disputed_segment(flow, source_index, packet, origin, time_ns);
     } else {
       track_packet(flow, source_index, packet, origin, time_ns);

@@ -8,6 +8,7 @@
 #include "stages/events/quic_version.h"
 #include "stages/events/text.h"
 #include "stages/events/tls_limits.h"
+#include "stages/events/tls_retry.h"
 #include "stages/reassembly/byte_order.h"
 
 namespace eagerpipe {
@@ -26,6 +27,7 @@ uint64_t get_encrypted_prefix_bytes(ByteView bytes) {
   if (to_text(bytes).starts_with("SSH-")) {
     return kSshPrefixBytes;
   }
+  bytes = skip_record_before_client_hello(bytes);
   const bool is_tls = bytes.size() >= 6 && bytes[0] >= 20 && bytes[0] <= 23 && bytes[1] == 3 && bytes[2] <= 4 &&
                       load_big_endian<uint16_t>(&bytes[3]) <= (16U << 10) + 2048;
   if (!is_tls) {

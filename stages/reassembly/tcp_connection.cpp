@@ -65,6 +65,11 @@ bool answers_own_syn(const Flow& flow, Direction direction, const DecodedPacket&
          acknowledged_bytes <= std::min<uint64_t>(flow.get_next_offset(get_opposite(direction)), kUnscaledWindowBytes);
 }
 
+bool is_earlier_copy_of_syn(const Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns) {
+  return (packet.tcp_flags & flow.counters.directions[direction].tcp_flags & kSyn) != 0 &&
+         flow.tcp[direction].base_sequence == get_data_sequence(packet) && time_ns < flow.counters.end_ns;
+}
+
 SegmentClass classify_segment(const Flow& flow, Direction direction, const DecodedPacket& packet) {
   using enum SegmentClass;
   const uint8_t flags = packet.tcp_flags & (kSyn | kRst | kAck);

@@ -211,5 +211,51 @@ TEST(Http2, CancelledRequestsDoNotFillTheBuffer) {
   }
 }
 
+TEST(Http2, KeepsStatusesThatFollowAnEmptySettingsFrameAndPrecedeThePreface) {
+  const std::string data = make_http2_frame(kData, 1, 1, std::string(100, 'x'));
+  for (const std::string& reply : {""s, make_response(200, "")}) {
+    const std::string connect = reply.empty() ? "" : make_request("CONNECT a.test:80");
+    const Events events = decode_flow(make_identity(kTcp, 8080), {{kToServer, connect},
+                                                                  {kToClient, reply},
+                                                                  {kToClient, make_http2_frame(kSettings, 0, 0)},
+                                                                  {kToClient, make_http2_frame(kSettings, 1, 0)},
+                                                                  {kToClient, make_headers(1, "\x88") + data},
+                                                                  {kToServer, make_preface() + make_get(1, "/1")}});
+    EXPECT_EQ(list_exchanges(events).back(), R"(["/1", 200])"_json) << reply;
+  }
+}
+
+TEST(Http2, ResumesAfterALostPreface) {
+  testing::FlowScript flow(kTcp, 8080);
+  flow.send(kToServer, make_preface());
+  flow.frames.pop_back();
+  flow.send(kToClient, make_settings());
+  flow.send(kToServer, make_get(1, "/1"));
+  flow.send(kToClient, make_headers(1, "\x88"));
+  const Events events = testing::analyze_capture(testing::encode_pcap(flow.close()));
+  EXPECT_EQ(list_exchanges(events), R"([["/1", 200]])"_json);
+  EXPECT_EQ(collect_values(events, "http", "/http/inferred_boundary"), R"(["request"])"_json);
+  EXPECT_EQ(collect_values(events, "anomaly", "/anomaly/event"), R"(["http2.unreadable_headers"])"_json);
+}
+
+TEST(Http2, IsDetectedInAConnectionThatBeganBeforeTheCapture) {
+  for (const bool is_reversed : {false, true}) {
+    FlowIdentity identity = make_identity(kTcp, 50051);
+    identity.is_midstream = 1;
+    const Direction client = is_reversed ? kToClient : kToServer;
+    const Direction server = is_reversed ? kToServer : kToClient;
+    const Events events =
+        decode_flow(identity, {{server, "the end of a frame"},
+                               {server, make_http2_frame(8, 0, 0, "\0\0\1\0"s) + make_headers(77, "\x88")},
+                               {client, make_get(79, "/79")},
+                               {client, make_headers(81, "\x83\xc5")},
+                               {server, make_headers(79, "\x8d") + make_headers(81, "\x88")}});
+    EXPECT_EQ(list_exchanges(events), R"([["/79", 404]])"_json);
+    EXPECT_EQ(collect_values(events, "http", "/dest_port")[0], is_reversed ? 50000 : 50051);
+    EXPECT_EQ(collect_values(events, "anomaly", "/anomaly/event"), R"(["http2.unreadable_headers"])"_json);
+    EXPECT_EQ(collect_values(events, "flow", "/app_proto"), R"(["http2"])"_json);
+  }
+}
+
 }  // namespace
 }  // namespace eagerpipe

@@ -299,5 +299,34 @@ TEST(LateDetection, MarksAFirstByteThatMayBeAKeepAlive) {
   EXPECT_EQ(get_mark("G", kAck, 3), nullptr);
 }
 
+TEST(LateDetection, FindsALoginAfterAGapOnlyIfACommandFollowsTheGap) {
+  const auto count_logins = [](const std::string& greeting, const std::string& lines) {
+    const std::vector<Segment> segments{{kToClient, greeting}, {kToServer, lines, 20}};
+    return select_events(decode_flow(make_identity(kTcp, 4444), segments), "login").size();
+  };
+  EXPECT_EQ(count_logins("220 ESMTP\r\n", "AUTH PLAIN AGEAYg==\r\n"), 1U);
+  EXPECT_EQ(count_logins("220 ESMTP\r\n354 For a later DATA\r\n", "AUTH LOGIN\r\n"), 1U);
+  EXPECT_EQ(count_logins("220 ESMTP\r\n", "Subject: a\r\n\r\nAUTH LOGIN\r\n"), 0U);
+  EXPECT_EQ(count_logins("* OK Ready\r\n", "b LOGIN a b\r\n"), 1U);
+  EXPECT_EQ(count_logins("* OK Ready\r\n", "Subject: a\r\n\r\nb LOGIN a b\r\n"), 0U);
+}
+
+TEST(LateDetection, FindsASecondClientHelloAfterALostFirstOne) {
+  const std::string change_cipher_spec = "\x14\3\3\0\1\1"s;
+  for (const bool has_handshake : {false, true}) {
+    testing::FlowScript flow(kTcp, 443);
+    flow.send(kToServer, make_tls_record(make_client_hello("first.test")));
+    flow.frames.resize(has_handshake ? 3 : 0);
+    flow.send(kToClient, make_tls_record('\2' + encode_vector(std::string(80, 's'), 3)));
+    flow.send(kToServer,
+              change_cipher_spec + make_tls_record(make_client_hello("a.test", std::vector(9, std::string(99, 'p')))));
+    EXPECT_EQ(collect_values(testing::analyze_capture(testing::encode_pcap(flow.close())), "tls", "/tls/sni"),
+              R"(["a.test"])"_json);
+  }
+  // An encrypted Finished message can start like a ClientHello.
+  const Segment finished{kToServer, change_cipher_spec + make_tls_record('\1' + std::string(39, '\x99'))};
+  EXPECT_TRUE(select_events(decode_flow(make_identity(kTcp, 443), {finished}), "anomaly").empty());
+}
+
 }  // namespace
 }  // namespace eagerpipe

@@ -416,6 +416,26 @@ TEST(PacketLoss, LaggingDirectionOfABusyConnectionLosesNoStatus) {
   }
 }
 
+TEST(PacketLoss, ResponsesThatWaitTooLongCostOnlyTheirOwnStatuses) {
+  FlowScript flow(kTcp, 80);
+  for (int index = 0; index < 1000; ++index) {
+    const size_t request_index = flow.send(kToServer, make_request("GET /" + std::to_string(200 + index % 100)));
+    flow.frames[request_index].time_us += 1'200'000;
+    flow.send(kToClient, make_response(200 + index % 100));
+    flow.time_us += index == 699 ? 5'000'000 : index > 699 ? 20'000 : 0;
+  }
+  std::ranges::stable_sort(flow.frames, {}, &TimedFrame::time_us);
+  const nlohmann::json events = collect_values(analyze_capture(encode_pcap(flow.frames)), "http", "/http");
+  ASSERT_EQ(events.size(), 1000U);
+  EXPECT_FALSE(events[0].contains("status"));
+  for (size_t index = 0; index < events.size(); ++index) {
+    if (index >= 700 || events[index].contains("status")) {
+      ASSERT_EQ(events[index].value("status", 0), 200 + index % 100) << index;
+      ASSERT_FALSE(events[index].contains("inferred_boundary")) << index;
+    }
+  }
+}
+
 TEST(PacketLoss, MessagesThatWaitForALaggingDirectionStopNoDecoding) {
   const auto reassembly = create_reassembly_stage("{}");
   for (const bool is_http2 : {false, true}) {

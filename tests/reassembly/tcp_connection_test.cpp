@@ -541,5 +541,24 @@ TEST(TcpConnection, EachSynAckForAnotherSynIsAFlowInAOneWayCapture) {
   EXPECT_THAT(list_packet_counts(frames), ElementsAre(1, 1, 2));
 }
 
+// dumpcap writes each interface's packets in batches.
+TEST(TcpConnection, CopyOfAClosedConnectionIsANewOneOnlyIfItIsLater) {
+  for (const Connection& connection : {Connection().exchange_messages().close_connection(),
+                                       Connection().exchange_messages().send_segment(kToClient, "", kRst | kAck)}) {
+    for (const uint32_t delay_us : {10, 100'000}) {
+      PcapBuilder pcap;
+      for (const uint32_t start_us : {0U, delay_us}) {
+        pcap.fraction = start_us;
+        for (const std::string& frame : connection.frames) {
+          pcap.add(frame).fraction += 1000;
+        }
+      }
+      const auto report = reassemble(pcap.bytes);
+      EXPECT_EQ(describe_flows(report), std::vector<std::string>(delay_us == 10 ? 1 : 2, "ask|reply|0"));
+      EXPECT_EQ(report.flows.at(0).state, FlowState::kClosed);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

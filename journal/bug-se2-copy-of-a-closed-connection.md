@@ -1,0 +1,14 @@
+# SE2: a second interface's copy of a connection repeated its events
+
+**Found by** a model tester, with `dumpcap` on both interfaces of a router.
+
+**Symptom.** 50 short connections gave 100 requests and 100 flows.
+
+**Cause.** `dumpcap` writes each interface in batches, so the copy of a SYN followed the close, and any SYN after a close started a flow.
+
+**Fix.** A SYN with the flow's own number and a timestamp before the flow's last packet belongs to that flow. The copy's segments are then
+retransmissions, as in a sorted capture.
+
+**Rejected.** The number alone. A retry of a refused SYN and a replayed capture have it too, with later timestamps.
+
+**Test.** `TcpConnection.CopyOfAClosedConnectionIsANewOneOnlyIfItIsLater`.
