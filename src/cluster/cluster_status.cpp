@@ -202,6 +202,18 @@ class HealthChecker {
              fmt::join(leader_names, ", "));
     } else if (leader_names.empty()) {
       report(ExitCode::kDegraded, "no controller leads, so a failed ingress or sink node would not be replaced");
+      check_holders_without_leader();
+    }
+  }
+
+  /// Only a leader records in the map that a partition is unavailable.
+  void check_holders_without_leader() {
+    for (const json& node : snapshot_.summary["nodes"]) {
+      const json* status = snapshot_.find_status(node["name"]);
+      if (is_running(node) && node["copy_count"] > 0 && (status == nullptr || (*status)["node_id"].is_null())) {
+        report(ExitCode::kUnavailable, "the partitions of node {} are not served until a controller leads",
+               node["name"].get<std::string>());
+      }
     }
   }
 

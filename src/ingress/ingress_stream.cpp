@@ -40,7 +40,8 @@ void IngressStream::recover() {
   const PartitionInfo& partition = get_context().map.get().ingress_partitions[log_.get_partition()];
   result_count_ = log_.get_checkpoint().position.next_sequence;
   is_closing_ = log_.get_record().tap_id == 0;
-  is_unverified_ = partition.history != 0 && !log_.is_finished();
+  // A sink that is ahead, after a recovery or a start from older disks, would take new chunks for a replay.
+  is_unverified_ = (partition.history != 0 || log_.precedes_branch()) && !log_.is_finished();
   const RouteHint hint = log_.take_route_hint();
   rate_.restore_rate(hint.byte_rate, get_context().loop.get_time());
   demand_ = {hint.byte_rate, get_context().loop.get_time()};

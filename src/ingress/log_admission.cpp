@@ -107,7 +107,7 @@ std::string_view LogAdmission::check_new_stream(const std::string& tenant, uint6
 
 std::string_view LogAdmission::check_chunk(IngressStream& stream, const ChunkInfo& chunk) {
   if (stream.needs_sink_position()) {
-    return "the stream's position is not yet compared with the sink's after a recovery";
+    return "the stream's position is not yet compared with the sink's after a restart or a recovery";
   }
   if (chunk.is_last && chunk.byte_count == 0) {
     return {};

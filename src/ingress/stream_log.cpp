@@ -202,6 +202,13 @@ bool StreamLog::write_record() {
   return !is_linked();
 }
 
+bool StreamLog::precedes_branch() const {
+  const Branch branch = log_.get_branch(partition_);
+  const EntryIndex chunk_index = chunks_.empty() ? 0 : chunks_[chunks_.size() - 1].index;
+  return record_.creation_epoch.partition_epoch < branch.epoch &&
+         std::max(checkpoint_.index, chunk_index) <= branch.fork_index;
+}
+
 bool StreamLog::awaits_truncation() const {
   // A tap cannot set is_quarantined in a header, and no other checkpoint follows a stream's end.
   return record_.is_aborted && !checkpoint_.position.is_closed &&

@@ -174,6 +174,8 @@ class StreamLog : public WaitListHook<> {
   }
   /// A recovery has lost a chunk before the last. The stream's positions end before it.
   bool has_missing_chunks() const { return has_missing_chunks_; }
+  /// The stream, its chunks and its checkpoint all precede the partition's last start from disks.
+  bool precedes_branch() const;
   /// The stream is aborted, and still has the entries that `truncate` releases.
   bool awaits_truncation() const;
   /// Null if the chunk is before the checkpoint or has not begun.

@@ -162,6 +162,10 @@ class MappedLogShard final : public LogShard {
   EntryIndex get_next_index(PartitionId partition) const override {
     return store_.get_partition(partition).header.last_index + 1;
   }
+  Branch get_branch(PartitionId partition) const override {
+    const BranchPath& path = store_.get_partition(partition).header.branches;
+    return path.empty() ? Branch{} : path.back();
+  }
 
   bool visit_next_entries(PartitionId partition, EntryIndex& index, size_t max_count,
                           const EntryVisitor& visitor) const override {

@@ -18,6 +18,7 @@
 #include "base/time.h"
 #include "replication/partition_lag.h"
 #include "replication/space_claim.h"
+#include "storage/branch_path.h"
 #include "storage/entry_header.h"
 
 namespace eagerpipe {
@@ -108,6 +109,8 @@ class ReplicatedLog {
 
   virtual uint32_t get_epoch(PartitionId partition) const = 0;
   virtual EntryIndex get_next_index(PartitionId partition) const = 0;
+  /// That of the last start from disks, or the root.
+  virtual Branch get_branch(PartitionId partition) const = 0;
   /// Leads to on_leadership_proved once it is certain that no successor of this primary had committed an entry at this
   /// call. A primary that is cut off never learns that it was replaced, so a reader needs this.
   virtual TimePoint request_leadership_proof(PartitionId partition) = 0;

@@ -38,6 +38,7 @@ class MemoryLog final : public ReplicatedLog {
   void set_handler(LogHandler& handler) override { handler_ = &handler; }
   uint32_t get_epoch(PartitionId /*partition*/) const override { return 1; }
   EntryIndex get_next_index(PartitionId /*partition*/) const override { return last_index + 1; }
+  Branch get_branch(PartitionId /*partition*/) const override { return {}; }
 
   bool visit_next_entries(PartitionId /*partition*/, EntryIndex& index, size_t max_count,
                           const EntryVisitor& visitor) const override {

@@ -66,6 +66,11 @@ def test_new_streams_open_without_controllers_and_etcd(cluster, capture):
     assert status.returncode == ExitCode.DEGRADED
     assert "no controller leads" in status.stdout
 
+    cluster.kill("ingress-0")
+    status = cluster.run("status", check=False)
+    assert status.returncode == ExitCode.UNAVAILABLE
+    assert "partitions of node ingress-0 are not served" in status.stdout
+
 
 @pytest.mark.parametrize("lost_member_count", [2, 3])
 def test_map_is_restored_from_the_nodes_when_etcd_has_lost_it(cluster, capture, lost_member_count):
