@@ -19,6 +19,6 @@ a full log stops keeping the results of a stream without a route now starts with
 **Failed attempt.** The barrier first carried its position. Small barriers travel in a form without fields, so the sink refused every such
 route; only streams with large state passed. The sink now knows the position from the results before the barrier.
 
-**Limit.** If ingress has no space for that checkpoint, the stream continues as before, with the `error` event if results are deleted.
+**Limit.** If ingress has [no space](bug-so7-comparison-checkpoint-is-discarded.md) for that checkpoint, the stream continues as before, with the `error` event if results are deleted.
 
 **Tests.** `test_full_sink_upgrade.py`, with data that 0.2.0 wrote, and `ReplayComparisonTest.CheckpointReplacesTheStoredPieces`.

@@ -11,6 +11,8 @@
 namespace eagerpipe {
 namespace {
 
+/// Of the log's capacity. The space above it is for the chunks that let streams finish.
+constexpr uint64_t kMaxComparisonUsePercent = 110;
 /// Less input is quick to replay.
 constexpr uint64_t kLargeInputBytes = 1U << 20;
 /// A checkpoint that is this many times smaller than its input costs little, and shortens the replay and the backfill
@@ -324,6 +326,11 @@ bool IngressRoute::is_worth_storing(uint64_t checkpoint_bytes, const StreamPosit
   const Checkpoint& previous = stream_.get_log().get_checkpoint();
   const uint64_t input_bytes = position.byte_count - previous.position.byte_count;
   const ReplicatedLog& log = stream_.get_ingress().get_log();
+  // The sink deletes the results that it has compared, so only a checkpoint keeps a later replay exact (I9).
+  if (const LogUsage usage = log.get_usage(get_partition());
+      controller_.needs_comparison() && usage.used_bytes <= usage.capacity_bytes / 100 * kMaxComparisonUsePercent) {
+    return true;
+  }
   // The entries of very small chunks take far more space than their input.
   const uint64_t entry_bytes =
       (position.next_sequence - previous.position.next_sequence) * (kEntryChargeBytes + sizeof(ChunkHeader));

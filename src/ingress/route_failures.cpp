@@ -34,6 +34,10 @@ void RouteController::handle_reset(const RouteReset& reset) {
     handle_move_request({.shard = reset.suspect});
     return;
   }
+  if (reset.cause == Cause::kSinkFull && log_.awaits_truncation() && stream_.get_result_count() == 0) {
+    // The sink does not know the stream, so only the result that reports the abort must wait for space.
+    stream_.apply_sink_position({});
+  }
   if (reset.cause == Cause::kSinkHasSpace || reset.cause == Cause::kSinkFull) {
     wait_for_sink(reset.cause == Cause::kSinkHasSpace);
     return;

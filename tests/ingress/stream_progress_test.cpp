@@ -169,6 +169,59 @@ TEST_F(StreamProgressTest, NewPipelineVersionRepairsAStreamWithAResultAfterItsCh
   EXPECT_TRUE(wait_for_all_results());
 }
 
+TEST_F(StreamProgressTest, HalfFullLogStoresTheCheckpointThatEndsAComparison) {
+  schedule_.stages = {{.snapshot_bytes = 600'000, .defects = {{"stream0", StageCall::kSnapshot}}}};
+  add_stream(2, 1000, 1h, 10s);
+  for (int index = 0; index < 5; ++index) {
+    add_stream(2, 1'300'000, 1h, index * 2s);
+  }
+  bool is_repaired = false;
+  start_cluster(nullptr, [&](NodeEnvironment& environment) {
+    environment.create_stage = [&](const StageSpec& /*spec*/) {
+      return create_checksum_stage(
+          schedule_.stages[0], 0,
+          [&](const StageDefect& /*defect*/) {
+            if (!is_repaired) {
+              throw std::runtime_error("the snapshot fails");
+            }
+          },
+          true);
+    };
+  });
+  cluster_->start_load();
+  simulation_.run_for(45s);
+  ASSERT_NE(describe_stream()["problem"], "");
+  const nlohmann::json log = get_holder(kIngressRole, 0).get_shard_statuses()[0]["log"];
+  ASSERT_GT(2 * log["used_bytes"].get<uint64_t>(), log["capacity_bytes"]);
+
+  apply_pipeline(1);
+  ASSERT_TRUE(poll_until([&] { return describe_stream()["pipeline_version"] == 2; }));
+  is_repaired = true;
+  EXPECT_TRUE(poll_until([&] { return describe_stream()["checkpoint_count"] == 1; }, 60s));
+}
+
+TEST_F(StreamProgressTest, AbortFreesTheChunksOfAStreamThatAFullSinkHasNeverTaken) {
+  add_stream(3, 100'000, {}, 10s).tenant = "other";
+  add_stream(45, 100'000, 50ms).tenant = "other";
+  start_cluster();
+  cluster_->start_load();
+  const nlohmann::json request = {{"tenant", "other"}, {"name", "stream0"}};
+  const auto describe = [&] { return get_holder(kIngressRole, 0).send_role_request("streams", request)[0][0]; };
+  simulation_.run_for(15s);
+  ASSERT_GT(describe()["accepted_bytes"], 0) << describe();
+  ASSERT_EQ(describe()["result_count"], 0);
+
+  history_->permit_abort(0);
+  get_holder(kIngressRole, 0).send_role_request("abort_stream", request);
+  simulation_.run_for(2s);
+  EXPECT_EQ(describe()["state"], "closed");
+  EXPECT_EQ(describe()["accepted_bytes"], 0);
+
+  ASSERT_TRUE(cluster_->start_other_consumers());
+  EXPECT_TRUE(poll_until([&] { return describe()["state"] == "finished"; }));
+  EXPECT_EQ(describe()["result_count"], 1);
+}
+
 TEST_F(StreamProgressTest, StreamThatHasLostItsChangeOfVersionIsAbortedAndNotReplayed) {
   schedule_.stages = {{.cost_ns_per_byte = 1000}};
   schedule_.shard_log_limit_bytes = 256U << 20;
