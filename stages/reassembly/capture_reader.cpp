@@ -110,9 +110,13 @@ CaptureReader::Decision CaptureReader::judge_record(ByteView bytes, Record recor
       return {has_inner_record == Answer::kNo ? Action::kRead : Action::kWait, record.size, record};
     }
     // A wrong length can end at a record by chance.
-    const bool is_unconfirmed = is_searching_ || std::memcmp(&bytes[8], &bytes[12], 4) != 0;
-    const bool is_guess = record.kind == Kind::kPcapPacket &&
-                          (is_suspect || (is_unconfirmed && !framer.is_likely_successor(bytes.data(), last_seconds_)));
+    const auto is_unconfirmed = [&] {
+      return is_searching_ || (std::memcmp(&bytes[8], &bytes[12], 4) != 0 &&
+                               !has_ip_header(parser_.parse_pcap_packet(bytes.first(record.size))));
+    };
+    const bool is_guess =
+        record.kind == Kind::kPcapPacket &&
+        (is_suspect || (!framer.is_likely_successor(bytes.data(), last_seconds_) && is_unconfirmed()));
     if (const Answer answer = is_guess ? Answer::kNo : check_continuation(next, seconds, state);
         answer != Answer::kYes) {
       return {answer == Answer::kNo ? Action::kSkipCut : Action::kWait, scanned_bytes_, record};

@@ -71,6 +71,7 @@ void SegmentBuffer::save(ByteWriter& writer) const {
     writer(offset, segment.captured, segment.size, arrival.clock_ns, arrival.time_ns, arrival.acknowledgment_number,
            arrival.validity);
   }
+  writer(acknowledgment_clock_ns_);
 }
 
 void SegmentBuffer::load(ByteReader& reader, uint8_t version) {
@@ -88,6 +89,9 @@ void SegmentBuffer::load(ByteReader& reader, uint8_t version) {
       throw FormatError("a buffered segment's offset or size is out of range");
     }
     fill_holes(offset, segment.get_bytes(), arrival);
+  }
+  if (version >= 4) {
+    reader(acknowledgment_clock_ns_);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 
@@ -50,6 +51,12 @@ class SegmentBuffer {
   const std::map<uint64_t, Segment>& get_segments() const { return segments_; }
   uint64_t get_covered_bytes() const { return covered_bytes_; }
 
+  /// Returns how long the receiver has been acknowledging the first hole, whichever that was meanwhile.
+  uint64_t track_acknowledgment(bool is_acknowledged, uint64_t clock_ns) {
+    acknowledgment_clock_ns_ = is_acknowledged ? std::min(acknowledgment_clock_ns_, clock_ns) : UINT64_MAX;
+    return is_acknowledged ? clock_ns - acknowledgment_clock_ns_ : 0;
+  }
+
   /// A function of the contents alone, because eviction depends on it.
   size_t get_state_bytes() const { return captured_bytes_ + segments_.size() * kSegmentOverheadBytes; }
 
@@ -69,6 +76,7 @@ class SegmentBuffer {
   std::map<uint64_t, Segment> segments_;
   uint64_t covered_bytes_ = 0;
   size_t captured_bytes_ = 0;
+  uint64_t acknowledgment_clock_ns_ = UINT64_MAX;
 };
 
 }  // namespace eagerpipe

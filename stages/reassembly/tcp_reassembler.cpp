@@ -393,7 +393,9 @@ void TcpReassembler::release_segments(Flow& flow, Direction direction, bool is_f
         take_first_segment(*buffer);
         continue;
       }
-      if (can_wait && !(is_acknowledged && has_waited)) {
+      // A retransmission comes long after the data behind its hole, and can still follow its own acknowledgment.
+      const uint64_t acknowledged_ns = buffer->track_acknowledgment(is_acknowledged, context_.get_clock_ns());
+      if (can_wait && !(has_waited && acknowledged_ns >= kCaptureReorderingNs)) {
         return;
       }
       if (is_over_limit && !is_acknowledged) {

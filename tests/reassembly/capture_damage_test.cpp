@@ -238,5 +238,19 @@ TEST(CaptureDamage, PacketThatMayBeAnAlignedCutIsCounted) {
   EXPECT_TRUE(reassemble(transfer.bytes).anomaly_counts.empty());
 }
 
+TEST(CaptureDamage, TruncatedPacketThatCarriesACaptureBetweenPausesIsNoDamage) {
+  PcapBuilder inner;
+  for (int index = 0; index < 4; ++index) {
+    inner.add(make_udp_frame(std::string(250, 'i'), kSecondPort));
+  }
+  for (const size_t snapshot_length : {128, 1024}) {
+    PcapBuilder pcap;
+    pcap.add(make_udp_frame("a")).advance(4000).add(make_udp_frame(inner.bytes), snapshot_length).advance(4000);
+    const auto report = reassemble(pcap.add(make_udp_frame("b")).add(make_udp_frame("c")).bytes);
+    EXPECT_THAT(report.errors, IsEmpty());
+    EXPECT_EQ(report.packet_count, 4);
+  }
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

@@ -101,7 +101,8 @@ TEST(Tcp, KeepsZeroBytesWhoseSuccessorIsReordered) {
 TEST(Tcp, DropsPaddingBeforeALostSegmentOnceThatIsAGap) {
   PcapBuilder pcap = open_connection();
   pcap.add(make_tcp_frame(kToServer, kAck, 100, make_zeros(4))).add(make_data(110, "ab"));
-  pcap.advance(2).add(make_tcp_frame(kToClient, kAck, 100, "", 112)).add(make_data(104, "missed"));
+  const std::string acknowledgment = make_tcp_frame(kToClient, kAck, 100, "", 112);
+  pcap.advance(2).add(acknowledgment).advance(2).add(acknowledgment).add(make_data(104, "missed"));
   EXPECT_EQ(reassemble(pcap.bytes).flows.at(0).payloads[kToServer], "<10>ab");
 }
 
@@ -161,10 +162,21 @@ TEST(Tcp, ReportsGapsInMiddleAndAtEnd) {
 TEST(Tcp, WaitsOneSecondForAcknowledgedBytes) {
   for (const int delay_s : {0, 2}) {
     PcapBuilder pcap = open_connection();
-    pcap.add(make_data(102, "cd")).advance(delay_s).add(make_tcp_frame(kToClient, kAck, 100, "", 104));
+    const std::string acknowledgment = make_tcp_frame(kToClient, kAck, 100, "", 104);
+    pcap.add(make_data(102, "cd")).add(acknowledgment).advance(delay_s).add(acknowledgment);
     EXPECT_EQ(reassemble(pcap.add(make_data(100, "ab")).bytes).flows.at(0).payloads[kToServer],
               delay_s == 0 ? "abcd" : "<2>cd");
   }
+}
+
+TEST(Tcp, RetransmissionsJustAfterTheirAcknowledgmentFillOldHoles) {
+  PcapBuilder pcap = open_connection();
+  pcap.add(make_data(102, "cd"))
+      .add(make_data(106, "gh"))
+      .advance(2)
+      .add(make_tcp_frame(kToClient, kAck, 100, "", 108));
+  expect_client_bytes(reassemble(pcap.add(make_data(100, "ab")).add(make_data(104, "ef")).bytes).flows.at(0),
+                      "abcdefgh");
 }
 
 TEST(Tcp, CountsTruncatedPayloadAsGap) {
