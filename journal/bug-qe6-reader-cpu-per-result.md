@@ -1,14 +1,17 @@
-# QE6: the libraries' readers take more CPU time per result (a cost, kept)
+# QE6: the libraries' readers took 5 to 10 times the CPU time per result
 
 **Found by** a model tester, as a cost of [RZ1 and RZ2](bug-rz1-rz2-results-after-a-restore.md).
 
-**Symptom.** One run each on a loaded machine, in microseconds per small result, before and after that fix:
+**Cause.** Each result rewrote all stream positions of its partition in the caller's cursors.
 
-| Open streams per partition | Python | C++ |
+**Fix.** C++ encodes the changed partitions in `get_cursors`. Python encodes nothing without `cursors`. With them it cannot wait, because the caller reads the dictionary at
+any time, so it keeps each position's encoding and offset, and stores only the blocks that differ.
+
+Microseconds per small result, from one run each on a loaded machine. Python has `cursors`, and C++ asks for them at the end.
+
+| Open streams per partition | Python: 0.2.0, before, after | C++: 0.2.0, before, after |
 | --- | --- | --- |
-| 8 | 23, 114 | 1, 10 |
-| 64 | 36, 385 | 3, 30 |
+| 8 | 12, 82, 33 | 1, 5, 1 |
+| 64 | 19, 191, 58 | 3, 13, 2 |
 
-**Cause.** Each result rewrites all stream positions of its partition in the caller's cursors.
-
-**Fix.** None. Only the changed position needs rewriting, but the checksum covers all of them.
+**Test.** `test_restarted_reader_recognizes_exactly_the_earlier_results` checks the partial updates. No test measures the time.

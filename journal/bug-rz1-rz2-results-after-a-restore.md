@@ -24,7 +24,7 @@ grow with every planned move.
 **Cost.** 8 bytes per chunk and result, in the logs and on the wire, and 28 per position in a destination.
 
 **Limits.** Input that a tap sends again is a new chunk, so it is delivered again, as after a recovery of ingress. Telling it from
-other input needs a hash of every earlier result. A reader keeps 32 positions of a stream and 8 ended streams of a partition; beyond
+other input needs a hash of every earlier result. A reader keeps 32 positions of a stream and [64 ranges of ended ones](bug-qe4-restore-repeats-ended-streams.md); beyond
 that it repeats, and never omits.
 
 **Tests.** `test_each_result_arrives_once_through_restores_and_recoveries` (both destinations and both libraries; all three cases

@@ -329,7 +329,7 @@ void ConsumerClient::deliver_result(ShardId shard, const ResultHeader& header, B
   } else {
     // A recovery may have lost the end of a line.
     partition.unfinished_lines.erase(header.stream_id);
-    advance_cursor(header.cursor, true);
+    advance_cursor(header.cursor, header.start_index);
     handler_.on_result(header, lines);
   }
 }
@@ -353,7 +353,8 @@ void ConsumerClient::deliver_piece(ResultHeader header, ByteView piece) {
                                  .stream = header.stream,
                                  .first_sequence = header.sequence,
                                  .last_sequence = header.sequence,
-                                 .stream_id = header.stream_id});
+                                 .stream_id = header.stream_id,
+                                 .origin_id = header.origin_id});
   }
   const size_t line_bytes = header.is_partial ? text.rfind('\n') + 1 : text.size();
   if (const ByteView rest = to_bytes(text.substr(line_bytes)); !rest.empty()) {
@@ -361,7 +362,7 @@ void ConsumerClient::deliver_piece(ResultHeader header, ByteView piece) {
   }
   header.byte_count = line_bytes;
   header.continues_line = false;
-  advance_cursor(header.cursor, true);
+  advance_cursor(header.cursor, header.start_index);
   handler_.on_result(header, to_bytes(text.substr(0, line_bytes)));
 }
 
@@ -380,14 +381,15 @@ void ConsumerClient::deliver_missing_results(const ResultsMissing& missing) {
     }
   }
   if (missing.advances_cursor()) {
-    advance_cursor(missing.cursor, missing.cause != ResultsMissing::Cause::kDeleted);
+    // A notice can follow a start directly. A range before a deletion would make an older one look like a loss.
+    advance_cursor(missing.cursor, missing.cause == ResultsMissing::Cause::kDeleted ? 0 : missing.cursor.index);
   }
   handler_.on_results_missing(missing);
 }
 
-void ConsumerClient::advance_cursor(const PartitionCursor& cursor, bool is_direct_successor) {
+void ConsumerClient::advance_cursor(const PartitionCursor& cursor, uint64_t start_index) {
   Partition& partition = partitions_[cursor.partition];
-  record_read_index(partition.delivered_index, partition.skipped_ranges, cursor.index, is_direct_successor);
+  record_read_index(partition.delivered_index, partition.skipped_ranges, cursor.index, start_index);
   if (!std::exchange(partition.has_advanced, true)) {
     advanced_partitions_.push_back(cursor.partition);
   }

@@ -117,7 +117,7 @@ class ConsumerClient {
   /// Delivers the whole lines of `piece`, after joining one that was cut.
   void deliver_piece(ResultHeader header, ByteView piece);
   void deliver_missing_results(const ResultsMissing& missing);
-  void advance_cursor(const PartitionCursor& cursor, bool is_direct_successor);
+  void advance_cursor(const PartitionCursor& cursor, uint64_t start_index);
   void mark_caught_up(Partition& partition);
   void release_partition(Partition& partition);
   void drop_link(ShardId shard, std::string reason);

@@ -10,41 +10,55 @@ namespace {
 constexpr uint32_t kKeyStep = 1U << 16;
 /// A JSON number holds such a value exactly.
 constexpr size_t kWordBytes = 6;
-/// Per partition. Callers store the whole map often, so it also has only the stream that ended last.
+/// Per partition. Callers store the whole map often, so it has less than a reader's memory.
 constexpr size_t kMaxPositionCount = 64;
-constexpr size_t kMaxRangeCount = 4;
+constexpr size_t kMaxSkippedRangeCount = 4;
+constexpr size_t kMaxEndedRangeCount = 16;
 
 struct StoredPosition : ReadPosition {
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(stream_id, origin_id, first_sequence, sequence, byte_count, is_ended);
+    archive(stream_id, origin_id, first_sequence, sequence, byte_count);
   }
 };
 
-uint32_t compute_checksum(uint64_t index, const std::vector<StoredPosition>& positions, const SkippedRanges& ranges) {
-  const Bytes bytes = encode(index, positions, ranges);
-  return crc32_gzip_refl(0, bytes.data(), bytes.size());
+struct StoredProgress {
+  SkippedRanges skipped_ranges;
+  EndedOrigins ended_origins;
+  /// Of the open streams.
+  std::vector<StoredPosition> positions;
+
+  bool is_empty() const { return skipped_ranges.empty() && ended_origins.empty() && positions.empty(); }
+
+  uint32_t compute_checksum(uint64_t index) const {
+    const Bytes bytes = encode(index, *this);
+    return crc32_gzip_refl(0, bytes.data(), bytes.size());
+  }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(skipped_ranges, ended_origins, positions);
+  }
+};
+
+template <class Element>
+std::vector<Element> copy_last_elements(const std::vector<Element>& elements, size_t max_count) {
+  return {elements.end() - static_cast<ptrdiff_t>(std::min(elements.size(), max_count)), elements.end()};
 }
 
 }  // namespace
 
 void store_progress(PartitionId partition, const PartitionProgress& progress, CursorMap& cursors) {
-  const std::vector<ReadPosition>& streams = progress.streams;
-  const auto last_ended = std::ranges::find_if(streams.rbegin(), streams.rend(), &ReadPosition::is_ended);
   std::vector<StoredPosition> positions;
-  for (auto position = streams.rbegin(); position != streams.rend() && positions.size() < kMaxPositionCount;
-       ++position) {
-    if (!position->is_ended || position->stream_id == last_ended->stream_id) {
-      positions.push_back({*position});
+  for (const ReadPosition& position : progress.streams) {
+    if (!position.is_ended) {
+      positions.push_back({position});
     }
   }
-  std::ranges::reverse(positions);
-  const SkippedRanges& all_ranges = progress.skipped_ranges;
-  const SkippedRanges ranges(all_ranges.end() - static_cast<ptrdiff_t>(std::min(all_ranges.size(), kMaxRangeCount)),
-                             all_ranges.end());
-  Bytes bytes = positions.empty() && ranges.empty()
-                    ? Bytes()
-                    : encode(compute_checksum(progress.index, positions, ranges), positions, ranges);
+  const StoredProgress stored{copy_last_elements(progress.skipped_ranges, kMaxSkippedRangeCount),
+                              copy_last_elements(progress.ended_origins, kMaxEndedRangeCount),
+                              copy_last_elements(positions, kMaxPositionCount)};
+  Bytes bytes = stored.is_empty() ? Bytes() : encode(stored.compute_checksum(progress.index), stored);
   const size_t byte_count = bytes.size();
   bytes.resize(byte_count + sizeof(uint64_t));
   cursors[partition] = progress.index;
@@ -64,16 +78,16 @@ PartitionProgress load_progress(PartitionId partition, const CursorMap& cursors)
     append_bytes(bytes, ByteView(encode(cursors.at(key))).first(kWordBytes));
   }
   uint32_t checksum = 0;
-  std::vector<StoredPosition> positions;
-  SkippedRanges ranges;
+  StoredProgress stored;
   try {
-    ByteReader{bytes}(checksum, positions, ranges);
+    ByteReader{bytes}(checksum, stored);
   } catch (const FormatError&) {
     return progress;
   }
-  if (checksum == compute_checksum(progress.index, positions, ranges)) {
-    progress.skipped_ranges = std::move(ranges);
-    progress.streams.assign(positions.begin(), positions.end());
+  if (checksum == stored.compute_checksum(progress.index)) {
+    progress.skipped_ranges = std::move(stored.skipped_ranges);
+    progress.ended_origins = std::move(stored.ended_origins);
+    progress.streams.assign(stored.positions.begin(), stored.positions.end());
   }
   return progress;
 }

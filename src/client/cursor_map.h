@@ -13,7 +13,7 @@ using CursorMap = std::map<uint32_t, uint64_t>;
 /// Lower keys are partitions.
 inline constexpr uint32_t kFirstPositionKey = 1U << 30;
 
-/// Stores the index of `progress`, and its latest positions and skipped ranges.
+/// Stores the index of `progress`, and its latest positions and ranges.
 void store_progress(PartitionId partition, const PartitionProgress& progress, CursorMap& cursors);
 /// It has only the index if the others were not stored with this index, as after an edit of `cursors`.
 PartitionProgress load_progress(PartitionId partition, const CursorMap& cursors);

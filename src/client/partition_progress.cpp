@@ -2,22 +2,30 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include <xxhash.h>
 
 namespace eagerpipe {
 namespace {
 
-/// Ingress hears of a stream's end within milliseconds, and replays nothing of it afterwards. So only the streams that
-/// ended last can come again, and a count bounds the state without a clock.
+/// These keep their positions besides their ended origins, because `export` needs their names for line keys.
 constexpr size_t kMaxEndedStreamCount = 8;
 /// Per stream. It gets another position after a loss, and when another process becomes its ingress primary.
 constexpr ptrdiff_t kMaxPositionCount = 32;
 
-void end_stream(std::vector<ReadPosition>& positions, uint64_t stream_id) {
+/// `last` is the header of the stream's last result.
+void end_stream(PartitionProgress& progress, const ResultHeader& last) {
+  std::vector<ReadPosition>& positions = progress.streams;
   for (ReadPosition& position :
-       std::ranges::stable_partition(positions, [&](const auto& other) { return other.stream_id != stream_id; })) {
-    position.is_ended = true;
+       std::ranges::stable_partition(positions, [&](const auto& other) { return other.stream_id != last.stream_id; })) {
+    if (!std::exchange(position.is_ended, true) && position.origin_id != 0) {
+      // Other disks can have later chunks of an origin, unless it has accepted the last.
+      const bool is_final = position.is_of(last) && position.sequence > last.sequence;
+      add_ended_origins(progress.ended_origins, {.first_origin_id = position.origin_id,
+                                                 .first_sequence = position.first_sequence,
+                                                 .end_sequence = is_final ? UINT64_MAX : position.sequence});
+    }
   }
   std::set<uint64_t> ended_ids;
   for (const ReadPosition& position : positions) {
@@ -32,6 +40,21 @@ void end_stream(std::vector<ReadPosition>& positions, uint64_t stream_id) {
   }
 }
 
+/// The position that ends within or directly before the result of `header`, or else the end of `positions`.
+auto find_next_position(auto& positions, const ResultHeader& header) {
+  const auto is_next = [&](const ReadPosition& position) {
+    return position.is_of(header) && position.sequence == header.sequence;
+  };
+  const auto furthest = std::ranges::max_element(
+      positions, {}, [&](const auto& position) { return std::pair(is_next(position), position.byte_count); });
+  return furthest != positions.end() && is_next(*furthest) ? furthest : positions.end();
+}
+
+/// How many of a piece's `byte_count` bytes precede `result_offset`.
+size_t count_bytes_before(uint64_t result_offset, const ResultHeader& header, size_t byte_count) {
+  return std::clamp(result_offset, header.result_offset, header.result_offset + byte_count) - header.result_offset;
+}
+
 }  // namespace
 
 uint64_t hash_stream(const StreamInfo& stream) {
@@ -44,15 +67,16 @@ size_t PartitionProgress::add_result(const ResultHeader& header, size_t byte_cou
   if (header.stream_id == 0) {
     return 0;
   }
+  for (ReadPosition& position : streams) {
+    if (position.is_of(header) && position.stream_hash == 0) {
+      position.stream_id = header.stream_id;
+      position.stream_hash = hash_stream(header.stream);
+    }
+  }
   if (has_result(header)) {
     return byte_count;
   }
-  const auto is_next = [&](const ReadPosition& position) {
-    return position.is_of(header) && position.sequence == header.sequence;
-  };
-  const auto known = std::ranges::max_element(
-      streams, {}, [&](const auto& position) { return std::pair(is_next(position), position.byte_count); });
-  if (known != streams.end() && is_next(*known)) {
+  if (const auto known = find_next_position(streams, header); known != streams.end()) {
     std::rotate(known, known + 1, streams.end());
   } else {
     if (std::ranges::count(streams, header.stream_id, &ReadPosition::stream_id) >= kMaxPositionCount) {
@@ -64,26 +88,45 @@ size_t PartitionProgress::add_result(const ResultHeader& header, size_t byte_cou
                        .stream_hash = hash_stream(header.stream)});
   }
   ReadPosition& position = streams.back();
-  const uint64_t stored_bytes = position.byte_count;
-  const uint64_t end_offset = header.result_offset + byte_count;
+  const size_t known_bytes = count_bytes_before(position.byte_count, header, byte_count);
   position.sequence = header.sequence + (header.is_partial ? 0 : 1);
-  position.byte_count = header.is_partial ? std::max(stored_bytes, end_offset) : 0;
+  position.byte_count = header.is_partial ? std::max(position.byte_count, header.result_offset + byte_count) : 0;
   position.is_ended = false;
   if (header.is_last) {
-    end_stream(streams, header.stream_id);
+    end_stream(*this, header);
   }
-  return std::clamp(stored_bytes, header.result_offset, end_offset) - header.result_offset;
+  return known_bytes;
+}
+
+size_t PartitionProgress::count_known_bytes(const ResultHeader& header, size_t byte_count) const {
+  if (has_result(header)) {
+    return byte_count;
+  }
+  const auto position = find_next_position(streams, header);
+  return position == streams.end() ? 0 : count_bytes_before(position->byte_count, header, byte_count);
 }
 
 bool PartitionProgress::has_result(const ResultHeader& header) const {
-  return std::ranges::any_of(streams, [&](const auto& position) {
+  const auto is_covered_by = [&](const ReadPosition& position) {
     return position.is_of(header) && position.first_sequence <= header.sequence && header.sequence < position.sequence;
-  });
+  };
+  const auto is_in_range = [&](const auto& range) { return range.includes_result(header.origin_id, header.sequence); };
+  return std::ranges::any_of(streams, is_covered_by) || std::ranges::any_of(ended_origins, is_in_range);
 }
 
 uint64_t PartitionProgress::get_next_sequence(uint64_t stream_id) const {
   const auto latest = std::ranges::find(streams.rbegin(), streams.rend(), stream_id, &ReadPosition::stream_id);
   return latest == streams.rend() ? 0 : latest->sequence;
+}
+
+void remove_known_lines(ResultHeader& header, ByteView& lines, size_t known_bytes) {
+  // Another pipeline version may have computed the rest, whose lines end elsewhere.
+  while (known_bytes > 0 && known_bytes < lines.size() && lines[known_bytes - 1] != '\n') {
+    ++known_bytes;
+  }
+  header.result_offset += known_bytes;
+  header.byte_count -= known_bytes;
+  lines = lines.subspan(known_bytes);
 }
 
 }  // namespace eagerpipe

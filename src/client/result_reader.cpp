@@ -125,22 +125,20 @@ void ResultReader::call_handler(const Handler& handler) {
 void ResultReader::on_result(const ResultHeader& header, ByteView lines) {
   PartitionProgress& progress = progress_[header.cursor.partition];
   const bool is_repeated = progress.has_result(header);
-  size_t known_bytes = progress.add_result(header, lines.size());
-  // Another pipeline version may have computed the rest, whose lines end elsewhere.
-  while (known_bytes > 0 && known_bytes < lines.size() && lines[known_bytes - 1] != '\n') {
-    ++known_bytes;
-  }
   ResultHeader rest = header;
-  rest.result_offset += known_bytes;
-  rest.byte_count -= known_bytes;
-  call_handler([&] { handle_result_(rest, is_repeated ? std::nullopt : std::optional(lines.subspan(known_bytes))); });
+  remove_known_lines(rest, lines, progress.add_result(header, lines.size()));
+  call_handler([&] { handle_result_(rest, is_repeated ? std::nullopt : std::optional(lines)); });
 }
 
 void ResultReader::on_results_missing(const ResultsMissing& missing) {
   ResultsMissing unread = missing;
   if (missing.cause == ResultsMissing::Cause::kLost) {
-    unread.first_sequence =
-        std::max(missing.first_sequence, progress_[missing.cursor.partition].get_next_sequence(missing.stream_id));
+    const PartitionProgress& progress = progress_[missing.cursor.partition];
+    const bool has_last_result = progress.has_result(
+        {.sequence = missing.last_sequence, .stream_id = missing.stream_id, .origin_id = missing.origin_id});
+    unread.first_sequence = has_last_result
+                                ? missing.last_sequence + 1
+                                : std::max(missing.first_sequence, progress.get_next_sequence(missing.stream_id));
   }
   if (unread.first_sequence <= unread.last_sequence) {
     call_handler([&] { handle_missing_results_ ? handle_missing_results_(unread) : print_missing_results(unread); });

@@ -6,9 +6,6 @@
 namespace eagerpipe {
 namespace {
 
-/// A start continues at the wall time in whole seconds, counted in microseconds. A smaller distance between two results
-/// consists of the partition's other entries.
-constexpr uint64_t kMinSkippedIndexCount = 500'000;
 constexpr size_t kMaxRangeCount = 8;
 
 }  // namespace
@@ -18,11 +15,11 @@ bool is_index_read(uint64_t cursor_index, const SkippedRanges& ranges, uint64_t 
          std::ranges::none_of(ranges, [&](const SkippedRange& range) { return range.includes_index(index); });
 }
 
-void record_read_index(uint64_t& cursor_index, SkippedRanges& ranges, uint64_t index, bool is_direct_successor) {
+void record_read_index(uint64_t& cursor_index, SkippedRanges& ranges, uint64_t index, uint64_t start_index) {
   const auto range = std::ranges::find_if(ranges, [&](const auto& other) { return other.includes_index(index); });
   uint64_t& previous_index = range == ranges.end() ? cursor_index : range->previous_index;
   const SkippedRange skipped{std::exchange(previous_index, index), index};
-  if (is_direct_successor && index - skipped.previous_index > kMinSkippedIndexCount) {
+  if (skipped.previous_index < start_index && skipped.previous_index + 1 < index) {
     ranges.insert(range, skipped);
   }
   if (ranges.size() > kMaxRangeCount) {

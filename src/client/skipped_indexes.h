@@ -29,8 +29,9 @@ using SkippedRanges = std::vector<SkippedRange>;
 /// Whether a reader with the cursor `cursor_index` has had `index`.
 bool is_index_read(uint64_t cursor_index, const SkippedRanges& ranges, uint64_t index);
 
-/// Records that such a reader has had `index`, which was unread. Unless `is_direct_successor`, the partition has had
-/// results since the reader's previous index that the reader does not expect, so no range precedes `index`.
-void record_read_index(uint64_t& cursor_index, SkippedRanges& ranges, uint64_t index, bool is_direct_successor);
+/// Records that such a reader has had `index`, which was unread. The indexes since its previous one become a range if
+/// they include `start_index`, at which the partition has started from its disks. Their number says nothing, because
+/// they may be of other tenants or streams.
+void record_read_index(uint64_t& cursor_index, SkippedRanges& ranges, uint64_t index, uint64_t start_index);
 
 }  // namespace eagerpipe

@@ -103,7 +103,12 @@ class Consumer::Implementation {
     return {descriptions.begin(), descriptions.end()};
   }
 
-  const Cursors& get_cursors() const { return cursors_; }
+  const Cursors& get_cursors() {
+    for (const PartitionId partition : std::exchange(changed_partitions_, {})) {
+      store_progress(partition, returned_progress_[partition], cursors_);
+    }
+    return cursors_;
+  }
 
   void commit() {
     const auto lock = background_loop_.lock_connection();
@@ -144,9 +149,9 @@ class Consumer::Implementation {
   void advance_cursor(const QueuedItem& item) {
     const PartitionId partition = item.header.cursor.partition;
     PartitionProgress& progress = returned_progress_[partition];
-    progress.index = uncommitted_cursors_[partition] = item.cursor_index;
+    progress.index = cursors_[partition] = uncommitted_cursors_[partition] = item.cursor_index;
     progress.skipped_ranges = item.skipped_ranges;
-    store_progress(partition, progress, cursors_);
+    changed_partitions_.insert(partition);
   }
 
   void queue_item(const ResultHeader& header) {
@@ -180,6 +185,8 @@ class Consumer::Implementation {
   bool is_result_partial_ = false;
   std::deque<std::string> missing_results_;
   Cursors cursors_;
+  /// Their positions in `cursors_` are outdated. Encoding them takes longer than receiving a small result.
+  std::set<PartitionId> changed_partitions_;
   Cursors uncommitted_cursors_;
   std::set<PartitionId> partitions_with_uncommitted_results_;
   /// What one iteration of the loop has received. The loop reads no more until this is empty.

@@ -45,6 +45,7 @@ struct State {
   // Format version 2 ends here.
   std::map<PartitionId, UnfinishedLines> unfinished_lines;
   std::map<PartitionId, SkippedRanges> skipped_ranges;
+  std::map<PartitionId, EndedOrigins> ended_origins;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -55,6 +56,7 @@ struct State {
       serialize_position_extensions(archive, positions);
     }
     serialize_appended(archive, skipped_ranges);
+    serialize_appended(archive, ended_origins);
   }
 };
 
@@ -139,7 +141,8 @@ class DirectoryTarget final : public ExportTarget {
     initial_state_.source = state_.source;
     for (const auto& [partition, index] : state_.cursors) {
       initial_state_.partitions[partition] = {index, state_.stream_positions[partition],
-                                              state_.unfinished_lines[partition], state_.skipped_ranges[partition]};
+                                              state_.unfinished_lines[partition], state_.skipped_ranges[partition],
+                                              state_.ended_origins[partition]};
     }
   }
 
@@ -240,6 +243,7 @@ class DirectoryTarget final : public ExportTarget {
       state_.stream_positions[partition] = progress.streams;
       state_.unfinished_lines[partition] = progress.unfinished_lines;
       state_.skipped_ranges[partition] = progress.skipped_ranges;
+      state_.ended_origins[partition] = progress.ended_origins;
     }
     if (file) {
       state_.open_batches[file->get_path().filename()] = file->get_size();

@@ -96,7 +96,7 @@ class ExportJob {
         reader_(
             connection_, make_consumer_options(options, job_index, predecessors), is_once_ ? options.timeout : 0s,
             [this, &predecessors](const ResultHeader& header, std::optional<ByteView> lines) {
-              add_result(header, lines && !predecessors.has_exported(header) ? *lines : ByteView(), predecessors);
+              add_result(header, lines.value_or(ByteView()), predecessors);
             },
             [this, &predecessors, &policy](const ResultsMissing& missing) {
               if (!predecessors.has_exported(missing.stream.tenant, missing.cursor)) {
@@ -104,7 +104,7 @@ class ExportJob {
               }
               schedule_commit(kMaxCommitDelay);
             },
-            target.get_initial_state().partitions) {
+            predecessors.add_unfinished_lines(target.get_initial_state().partitions)) {
     connection_.get_map().update(options.initial_map);
   }
 
@@ -140,7 +140,8 @@ class ExportJob {
     commit_deadline_ = std::min(commit_deadline_.value_or(TimePoint::max()), connection_.get_loop().get_time() + delay);
   }
 
-  void add_result(const ResultHeader& header, ByteView lines, const Predecessors& predecessors) {
+  void add_result(ResultHeader header, ByteView lines, const Predecessors& predecessors) {
+    remove_known_lines(header, lines, predecessors.count_exported_bytes(header, lines.size()));
     const PartitionId partition = header.cursor.partition;
     const uint64_t offset =
         lines.empty() ? 0
@@ -170,9 +171,10 @@ class ExportJob {
     const std::vector<PartitionCursor> cursors = reader_.get_client().take_advanced_cursors();
     ProgressMap changes;
     for (const PartitionCursor& cursor : cursors) {
-      changes[cursor.partition] = {cursor.index, reader_.get_progress()[cursor.partition].streams,
+      const PartitionProgress& progress = reader_.get_progress()[cursor.partition];
+      changes[cursor.partition] = {cursor.index, progress.streams,
                                    reader_.get_client().get_unfinished_lines(cursor.partition),
-                                   reader_.get_client().get_skipped_ranges(cursor.partition)};
+                                   reader_.get_client().get_skipped_ranges(cursor.partition), progress.ended_origins};
     }
     // However long it takes, the transfers that have begun continue afterwards.
     reader_.run_paused([&] { writer_->commit(changes, end); });

@@ -27,6 +27,7 @@ struct StoredPositions : PartitionProgress {
     serialize_appended(archive, unfinished_lines);
     serialize_position_extensions(archive, streams);
     serialize_appended(archive, skipped_ranges);
+    serialize_appended(archive, ended_origins);
   }
 };
 

@@ -1,6 +1,7 @@
 #include "export/predecessors.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include <fmt/core.h>
 
@@ -80,6 +81,22 @@ std::map<PartitionId, SkippedRanges> Predecessors::list_skipped_ranges() const {
   return ranges;
 }
 
+ProgressMap Predecessors::add_unfinished_lines(const ProgressMap& progress) const {
+  ProgressMap combined = progress;
+  for (const auto& [scope, target] : targets_) {
+    for (const auto& [partition, earlier] : target->get_initial_state().partitions) {
+      for (const auto& [stream_id, line] : earlier.unfinished_lines) {
+        if (!progress.contains(partition)) {
+          UnfinishedLine& latest = combined[partition].unfinished_lines[stream_id];
+          latest =
+              std::tie(line.sequence, line.piece_index) < std::tie(latest.sequence, latest.piece_index) ? latest : line;
+        }
+      }
+    }
+  }
+  return combined;
+}
+
 bool Predecessors::includes_tenant(const std::string& tenant) const {
   return std::ranges::any_of(targets_, [&](const auto& target) { return includes_scope(target.first, tenant); });
 }
@@ -89,11 +106,14 @@ bool Predecessors::has_exported(const std::string& tenant, const PartitionCursor
                              [&](const PartitionProgress* progress) { return progress->has_index(cursor.index); });
 }
 
-bool Predecessors::has_exported(const ResultHeader& header) const {
-  return std::ranges::any_of(list_progress(header.stream.tenant, header.cursor.partition),
-                             [&](const PartitionProgress* progress) {
-                               return progress->has_index(header.cursor.index) || progress->has_result(header);
-                             });
+size_t Predecessors::count_exported_bytes(const ResultHeader& header, size_t byte_count) const {
+  size_t exported_bytes = 0;
+  for (const PartitionProgress* progress : list_progress(header.stream.tenant, header.cursor.partition)) {
+    exported_bytes = std::max(exported_bytes, progress->has_index(header.cursor.index)
+                                                  ? byte_count
+                                                  : progress->count_known_bytes(header, byte_count));
+  }
+  return exported_bytes;
 }
 
 }  // namespace eagerpipe

@@ -25,12 +25,14 @@ class Predecessors {
   bool includes_tenant(const std::string& tenant) const;
   /// Whether the destination has the results of `tenant` up to `cursor`.
   bool has_exported(const std::string& tenant, const PartitionCursor& cursor) const;
-  /// Also true for a result that a recovery has repeated.
-  bool has_exported(const ResultHeader& header) const;
+  /// How many of the `byte_count` bytes of a result or a piece the destination has, also if a recovery has repeated it.
+  size_t count_exported_bytes(const ResultHeader& header, size_t byte_count) const;
   /// How far each earlier consumer of `tenant` has come in `partition`.
   std::vector<const PartitionProgress*> list_progress(const std::string& tenant, PartitionId partition) const;
   /// In each partition, those of the earlier consumer that has come furthest.
   std::map<PartitionId, SkippedRanges> list_skipped_ranges() const;
+  /// Returns a successor's `progress` with their unfinished lines in the partitions that it has not begun.
+  ProgressMap add_unfinished_lines(const ProgressMap& progress) const;
 
  private:
   /// With their scopes.

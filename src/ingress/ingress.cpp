@@ -275,7 +275,12 @@ IngressStream* Ingress::find_loaded_stream(const std::string& tenant, const std:
 
 IngressStream* Ingress::create_stream(PartitionId partition, const StreamRecord& record) {
   auto stream = std::make_unique<IngressStream>(*this, partition, context_.loop.generate_random() & ~kEntryKindMask);
-  return stream->get_log().append_record(record) ? &add_stream(std::move(stream)) : nullptr;
+  StreamLog& log = stream->get_log();
+  if (!log.append_record(record)) {
+    return nullptr;
+  }
+  log.set_origin_id(next_origin_ids_[partition].try_emplace(record.info.tenant, log.get_origin_id()).first->second++);
+  return &add_stream(std::move(stream));
 }
 
 IngressStream& Ingress::add_stream(std::unique_ptr<IngressStream> stream) {
@@ -361,6 +366,7 @@ void Ingress::on_partition_lost(PartitionId partition) {
     destroy_stream(*stream);
   }
   tombstones_.drop_partition(partition);
+  next_origin_ids_.erase(partition);
   leaderships_[partition].sessions.drain([this](TapSession& session) { opening_sessions_.push(session); });
   retry_task_.schedule();
 }

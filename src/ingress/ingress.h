@@ -203,6 +203,8 @@ class Ingress final : public Role, LogHandler {
   absl::flat_hash_map<uint64_t, IngressStream*> streams_by_id_;
   std::vector<std::vector<IngressStream*>> streams_by_partition_;
   std::map<PartitionId, LoadingPartition> loading_partitions_;
+  /// By tenant. Its new streams get consecutive origins, so a reader remembers any number of them in one range.
+  std::map<PartitionId, std::map<std::string, uint64_t>> next_origin_ids_;
   QuarantineRead quarantine_read_;
 
   Task retry_task_;

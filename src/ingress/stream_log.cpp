@@ -20,7 +20,8 @@ StreamLog::StreamLog(const ShardContext& context, ReplicatedLog& log, WaitList<S
       unwritten_records_(unwritten_records),
       partition_(partition),
       id_(stream_id),
-      origin_id_(mix_bits(context.incarnation) + context.map.get().ingress_partitions[partition].history) {}
+      origin_id_(mix_bits(mix_bits(context.incarnation) + context.map.get().ingress_partitions[partition].history +
+                          stream_id)) {}
 
 void StreamLog::load_entry(const EntryView& entry) {
   if (entry.metadata.empty()) {

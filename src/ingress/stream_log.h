@@ -152,6 +152,10 @@ class StreamLog : public WaitListHook<> {
   bool finish_loading();
   void handle_commit(const EntryView& entry);
 
+  /// The ResultHeader::origin_id of new chunks. It may be replaced until the stream has a chunk or a route.
+  uint64_t get_origin_id() const { return origin_id_; }
+  void set_origin_id(uint64_t origin_id) { origin_id_ = origin_id; }
+
   PartitionId get_partition() const { return partition_; }
   uint64_t get_id() const { return id_; }
   const StreamRecord& get_record() const { return record_; }

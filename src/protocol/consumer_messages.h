@@ -120,15 +120,22 @@ struct ResultHeader {
   uint64_t stream_id = 0;
   /// The size of the result's earlier pieces.
   uint64_t result_offset = 0;
-  /// Identifies the ingress process that accepted the chunk; 0 before version 0.3.0. After a restore or a recovery, a
-  /// stream can have another chunk with the same `sequence`, but never with the same origin too (I15).
+  /// Identifies the stream together with the ingress process that accepted the chunk. It is `stream_id` for a chunk
+  /// from before version 0.3.0. After a restore or a recovery, a stream can have another chunk with the same
+  /// `sequence`, but never with the same origin too (I15).
   uint64_t origin_id = 0;
+  /// The index at which the partition had last started from its disks when it stored this result; 0 if unknown.
+  uint64_t start_index = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(cursor, stream, sequence, is_last, byte_count);
-    serialize_appended(archive, piece_index, is_partial, continues_line, stream_id, result_offset);
-    serialize_appended(archive, origin_id);
+    // A reader of version 0.2.0 keeps its positions by this identifier, so they are valid for a later reader.
+    serialize_appended(archive, piece_index, is_partial, continues_line, origin_id, result_offset);
+    if constexpr (Archive::is_loading::value) {
+      stream_id = origin_id;
+    }
+    serialize_appended(archive, stream_id, start_index);
   }
 };
 
@@ -158,13 +165,19 @@ struct ResultsMissing {
   uint64_t first_sequence = 0;
   uint64_t last_sequence = 0;
   int64_t wall_time_s = 0;
+  /// Those of the stream's next result.
   uint64_t stream_id = 0;
+  uint64_t origin_id = 0;
 
   bool advances_cursor() const { return cause != Cause::kLost; }
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(cause, cursor, committed_index, stream, first_sequence, last_sequence, wall_time_s, stream_id);
+    archive(cause, cursor, committed_index, stream, first_sequence, last_sequence, wall_time_s, origin_id);
+    if constexpr (Archive::is_loading::value) {
+      stream_id = origin_id;
+    }
+    serialize_appended(archive, stream_id);
   }
 };
 

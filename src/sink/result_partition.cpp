@@ -48,6 +48,7 @@ ResultPartition::ResultPartition(const ShardContext& context, ReplicatedLog& log
       committed_index_(log.get_next_index(id) - 1),
       recovery_index_(
           context.map.get().sink_partitions[id].history == 0 ? 0 : get_start_index(&PartitionInfo::history_offset)),
+      start_indexes_{0, get_start_index(&PartitionInfo::index_offset)},
       last_gap_index_(recovery_index_) {}
 
 bool ResultPartition::load_entries(size_t max_count) {
@@ -133,6 +134,7 @@ void ResultPartition::load_result(const EntryView& entry) {
     return;
   }
   const auto result = decode<ResultEntry>(entry.metadata);
+  start_indexes_.insert(result.start_index);
   // Only a recovery can have lost the stream's entry. A released result may also reappear without it.
   if (result.stream && find_stream(result.stream_id) == nullptr && entry.index < recovery_index_) {
     const auto trim = trims_.find(get_tenant_key(result.stream->tenant, Kind::kTrim));
@@ -242,7 +244,8 @@ const ResultRecord& ResultPartition::add_record(SinkStream& stream, const EntryV
   TenantResults& results = *stream.results;
   Records& records = results.records;
   const uint64_t offset = std::exchange(results.end_offset, results.end_offset + entry.payload_bytes);
-  records.push_back({entry.index, &stream, result.position.sequence, offset, result.result_offset, result.origin_id,
+  const uint64_t origin_id = result.origin_id == 0 ? stream.id : result.origin_id;
+  records.push_back({entry.index, &stream, result.position.sequence, offset, result.result_offset, origin_id,
                      static_cast<uint32_t>(entry.payload_bytes), result.wall_time_s, result.position.piece_index,
                      result.is_last, result.is_partial(), result.continues_line, follows_lost_results});
   set_unread_bytes(results, results.unread_bytes + get_log_bytes(entry.payload_bytes));
@@ -357,6 +360,7 @@ EntryHeader ResultPartition::make_result_header(const SinkStream& stream, Result
   entry.stream_id = stream.id;
   entry.stream = stream.info;
   entry.position = stream.appended;
+  entry.start_index = *start_indexes_.rbegin();
   entry.wall_time_s = static_cast<uint32_t>(context_.loop.get_wall_time_s());
   return {.key = get_tenant_key(stream.info.tenant, Kind::kResult), .metadata = encode_temporary(entry)};
 }
@@ -414,6 +418,21 @@ const ResultRecord* ResultPartition::find_next_result(const std::string& tenant,
     }
   }
   return next;
+}
+
+ResultHeader ResultPartition::describe_result(const ResultRecord& result) const {
+  return {.cursor = {id_, result.index},
+          .stream = result.stream->info,
+          .sequence = result.sequence,
+          .is_last = result.is_last,
+          .byte_count = result.byte_count,
+          .piece_index = result.piece_index,
+          .is_partial = result.is_partial,
+          .continues_line = result.continues_line,
+          .stream_id = result.stream->id,
+          .result_offset = result.result_offset,
+          .origin_id = result.origin_id,
+          .start_index = *std::prev(start_indexes_.lower_bound(result.index))};
 }
 
 std::optional<ResultsMissing> ResultPartition::find_next_gap(const std::string& tenant, EntryIndex index) const {
@@ -476,7 +495,8 @@ std::optional<ResultsMissing> ResultPartition::find_lost_results(const ResultRec
                         .stream = result.stream->info,
                         .first_sequence = lost->second,
                         .last_sequence = result.sequence - (result.piece_index == 0 ? 1 : 0),
-                        .stream_id = result.stream->id};
+                        .stream_id = result.stream->id,
+                        .origin_id = result.origin_id};
 }
 
 EntryIndex ResultPartition::get_cursor(uint64_t consumer_id) const {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/containers.h"
@@ -143,6 +144,7 @@ class ResultPartition : public WaitListHook<> {
 
   /// The first committed result after `index`. It is valid until the next commit or release.
   const ResultRecord* find_next_result(const std::string& tenant, EntryIndex index) const;
+  ResultHeader describe_result(const ResultRecord& result) const;
   /// The deletion or recovery with the lowest cursor after `index`.
   std::optional<ResultsMissing> find_next_gap(const std::string& tenant, EntryIndex index) const;
   /// Whether `index` is one that the partition has skipped at a start from its disks. A reader with that cursor has had
@@ -223,6 +225,8 @@ class ResultPartition : public WaitListHook<> {
   /// The ingress history in the newest appended entry, and the index of the newest committed one.
   uint64_t ingress_history_ = 0;
   EntryIndex ingress_recovery_index_ = 0;
+  /// The ResultHeader::start_index of each loaded result. The last is that of new ones.
+  std::set<EntryIndex> start_indexes_;
   /// The cursors of report_rollback that precede no result, oldest first.
   std::vector<EntryIndex> notice_cursors_;
   /// When take_unrouted_streams continues, and from which identifier.

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/hash.h"
 #include "routing/store_and_forward.h"
 #include "sink/sink_events.h"
 #include "storage/log_space.h"
@@ -269,7 +270,8 @@ void Sink::end_lost_streams(ResultPartition& partition, const FinishedStreams& f
                             "ingress has lost the stream in a recovery; its remaining chunks and open flows are lost");
     Slice data = context_.pool.copy(Reserve::kOutput, to_bytes(text));
     // If the log cannot take the result now, a later query finds the stream again.
-    ResultWriter writer(context_, log_, partition, *stream, 0, {{.origin_id = context_.incarnation}});
+    ResultWriter writer(context_, log_, partition, *stream, 0,
+                        {{.origin_id = mix_bits(context_.incarnation ^ stream_id)}});
     writer.set_accepted_count(chunk.sequence + 1);
     writer.begin_result(chunk);
     if (writer.append(data) == ResultWriter::Wait::kNone) {

@@ -122,6 +122,7 @@ struct ResultEntry {
   std::optional<StreamInfo> stream;
   /// See ResultHeader.
   uint64_t origin_id = 0;
+  EntryIndex start_index = 0;
 
   bool is_partial() const { return prefix.byte_count > 0; }
 
@@ -130,7 +131,9 @@ struct ResultEntry {
     constexpr uint8_t kIsLast = 1;
     constexpr uint8_t kHasStream = 2;
     constexpr uint8_t kHasOrigin = 4;
-    uint8_t flags = (is_last ? kIsLast : 0) | (stream ? kHasStream : 0) | (origin_id != 0 ? kHasOrigin : 0);
+    constexpr uint8_t kHasStartIndex = 8;
+    uint8_t flags = (is_last ? kIsLast : 0) | (stream ? kHasStream : 0) | (origin_id != 0 ? kHasOrigin : 0) |
+                    (start_index != 0 ? kHasStartIndex : 0);
     archive(stream_id, position.sequence, wall_time_s, flags);
     if constexpr (Archive::is_loading::value) {
       is_last = (flags & kIsLast) != 0;
@@ -140,6 +143,9 @@ struct ResultEntry {
     }
     if ((flags & kHasOrigin) != 0) {
       archive(origin_id);
+    }
+    if ((flags & kHasStartIndex) != 0) {
+      archive(start_index);
     }
     if (Archive::is_loading::value || position.piece_index > 0 || is_partial()) {
       serialize_appended(archive, position.piece_index, continues_line, result_offset, prefix);

@@ -21,12 +21,6 @@ constexpr size_t kMaxListSize = 1024;
 constexpr Duration kIsolationTimeout = 2s;
 constexpr Duration kActiveReadTimeout = 2s;
 
-ResultHeader make_result_header(PartitionId partition, const ResultRecord& result) {
-  return {{partition, result.index}, result.stream->info,  result.sequence,   result.is_last,
-          result.byte_count,         result.piece_index,   result.is_partial, result.continues_line,
-          result.stream->id,         result.result_offset, result.origin_id};
-}
-
 }  // namespace
 
 Subscription::Subscription(Sink& sink, uint64_t id, std::unique_ptr<Link> link)
@@ -245,7 +239,7 @@ void Subscription::handle_new_result(PartitionId partition, const ResultRecord& 
   // A reader that is not queued has passed every earlier result and gap.
   EAGERPIPE_CHECK(reader->second.position < result.index && !reader->second.catch_up_index);
   reader->second.position = result.index;
-  auto transfer = std::make_unique<Transfer>(make_result_header(partition, result));
+  auto transfer = std::make_unique<Transfer>(sink_.find_partition(partition)->describe_result(result));
   transfer->read_offset = result.byte_count;
   transfer->bytes = sink_.get_context().pool.retain(Reserve::kOutput, cached_payload);
   transfers_.push_back(std::move(transfer));
@@ -442,7 +436,7 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultParti
   }
   auto transfer = std::make_unique<Transfer>(ResultHeader{.cursor = {id, index}});
   if (is_result) {
-    transfer->header = make_result_header(id, *result);
+    transfer->header = partition.describe_result(*result);
     missing = request_.accepts_missing_results ? partition.find_lost_results(*result) : std::nullopt;
   }
   if (missing) {

@@ -24,7 +24,8 @@ class ConsumerClientTest : public ClientFixture, public ConsumerHandler {
   /// Sends the header of a result of `byte_count` bytes, and `text` in two parts.
   void send_result(size_t server_index, ChannelSender& channel, uint64_t index, std::string_view text,
                    uint64_t byte_count = 2) {
-    channel.send(ResultHeader{.cursor = {0, index}, .byte_count = byte_count});
+    channel.send(
+        ResultHeader{.cursor = {0, index}, .byte_count = byte_count, .start_index = index / 1'000'000 * 1'000'000});
     for (const std::string_view part : {text.substr(0, 1), text.substr(1)}) {
       channel.send_data(servers[server_index].pool.copy(Reserve::kOutput, to_bytes(part)));
       simulation.run_for(5ms);

@@ -2,6 +2,7 @@
 // consumer. The destination must get each result that the sink has at any export exactly once, under a line key of its
 // own.
 #include <random>
+#include <ranges>
 #include <set>
 
 #include <fmt/core.h>
@@ -53,7 +54,8 @@ class Model {
                                  .stream = {"acme", name},
                                  .sequence = stream.result_count++,
                                  .stream_id = stream.id,
-                                 .origin_id = chunk.origin_id},
+                                 .origin_id = chunk.origin_id,
+                                 .start_index = start_index_},
                                 chunk.content});
     } else if (choice < 85) {
       export_results();
@@ -74,7 +76,9 @@ class Model {
  private:
   /// A destination remembers the indexes that 7 starts have skipped, besides those before the first.
   bool start_from_disks() {
-    last_index_ += start_count_ < 7 ? 1'000'000 : 0;
+    if (start_count_ < 7) {
+      start_index_ = last_index_ += 1'000'000;
+    }
     return start_count_++ < 7;
   }
 
@@ -102,7 +106,7 @@ class Model {
       });
       ASSERT_EQ(is_known, contents_.contains(content)) << "content " << content;
       progress.add_result(header, 1);
-      record_read_index(progress.index, progress.skipped_ranges, header.cursor.index, true);
+      record_read_index(progress.index, progress.skipped_ranges, header.cursor.index, header.start_index);
       if (!is_known) {
         const uint64_t offset = reserve_event_index_offset(header, progress, predecessors);
         ASSERT_TRUE(offset == 0 || !backups_.empty());
@@ -115,6 +119,7 @@ class Model {
   std::mt19937_64 random_;
   uint64_t last_id_ = 0;
   uint64_t last_index_ = 1'000'000;
+  uint64_t start_index_ = last_index_;
   int start_count_ = 0;
   uint64_t origin_id_ = 0;
   ModelDisks disks_;
@@ -134,27 +139,69 @@ TEST(RestoreProperty, EachResultIsExportedOnceWithItsOwnLineKeys) {
   }
 }
 
-TEST(RestoreKnownIssue, ResultOfAStreamWithManyLaterOnesIsRecognized) {
+TEST(EndedOrigins, ResultOfAStreamWithManyLaterOnesIsRecognized) {
+  // The origins wrap, the streams end out of order, and some never arrive.
+  std::vector<ResultHeader> headers;
+  for (uint64_t number = 1; number < 5000; ++number) {
+    headers.push_back({.is_last = true, .stream_id = 8 * number, .origin_id = 1 - number});
+  }
+  std::mt19937_64 random(0);
+  for (auto first = headers.begin(); headers.end() - first >= 20; first += 20) {
+    std::shuffle(first, first + 20, random);
+  }
+  const auto is_read = [](const ResultHeader& header) { return header.origin_id != 0 && header.stream_id % 4000 != 0; };
   PartitionProgress progress;
-  const ResultHeader first{.is_last = true, .stream_id = 8};
-  for (ResultHeader header = first; header.stream_id < 100; header.stream_id += 8) {
+  for (const ResultHeader& header : headers | std::views::filter(is_read)) {
+    ASSERT_EQ(progress.add_result(header, 1), 0);
+  }
+  for (const ResultHeader& header : headers) {
+    EXPECT_EQ(progress.has_result(header), is_read(header)) << header.stream_id;
+  }
+  EXPECT_EQ(progress.ended_origins.size(), 10);
+}
+
+TEST(EndedOrigins, HideNoUnreadResult) {
+  PartitionProgress progress;
+  progress.add_result({.sequence = 0, .stream_id = 8, .origin_id = 100}, 1);
+  progress.add_result({.sequence = 1, .is_last = true, .stream_id = 8, .origin_id = 7}, 1);
+  progress.add_result({.sequence = 3, .is_last = true, .stream_id = 16, .origin_id = 101}, 1);
+  for (uint64_t origin_id = 102; origin_id < 200; ++origin_id) {
+    progress.add_result({.is_last = true, .stream_id = 8 * origin_id, .origin_id = origin_id}, 1);
+  }
+  for (uint64_t sequence = 0; sequence < 4; ++sequence) {
+    EXPECT_EQ(progress.has_result({.sequence = sequence, .stream_id = 8, .origin_id = 100}), sequence == 0);
+    EXPECT_EQ(progress.has_result({.sequence = sequence, .stream_id = 16, .origin_id = 101}), sequence == 3);
+  }
+  EXPECT_TRUE(progress.has_result({.sequence = 1, .stream_id = 8, .origin_id = 7}));
+  EXPECT_FALSE(progress.has_result({.sequence = 1, .stream_id = 8, .origin_id = 9}));
+}
+
+TEST(RestoreKnownIssue, ResultFromBeforeManyIngressPrimariesIsRecognized) {
+  PartitionProgress progress;
+  const ResultHeader first{.is_last = true, .stream_id = 8, .origin_id = 1000};
+  for (ResultHeader header = first; header.stream_id < 1000; header.stream_id += 8, header.origin_id += 1000) {
     progress.add_result(header, 1);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(progress.has_result(first)), "has_result");
 }
 
-TEST(RestoreKnownIssue, ResultThatAnOldExporterHasStoredIsRecognized) {
-  // Version 0.2.0 stores no origin.
-  const PartitionProgress progress{.streams = {{.stream_id = 8, .sequence = 10}}};
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(progress.has_result({.sequence = 9, .stream_id = 8, .origin_id = 1})), "has_");
+/// Decodes `header` as version 0.2.0 does, and loads the position that its exporter stores after that result.
+ReadPosition load_position_of_old_exporter(const ResultHeader& header) {
+  ResultHeader old;
+  const Bytes message = encode(header);
+  ByteReader{message}(old.cursor, old.stream, old.sequence, old.is_last, old.byte_count, old.piece_index,
+                      old.is_partial, old.continues_line, old.stream_id, old.result_offset);
+  return decode<ReadPosition>(encode(old.stream_id, old.sequence + 1, uint64_t{0}, old.is_last));
 }
 
-// Predecessors::has_exported asks this of a piece with a new index.
-TEST(RestoreKnownIssue, PieceThatAPredecessorHasStoredIsRecognized) {
-  PartitionProgress predecessor;
-  const ResultHeader piece{.byte_count = 40, .is_partial = true, .stream_id = 8};
-  predecessor.add_result(piece, piece.byte_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(predecessor.has_result(piece)), "has_result");
+TEST(OldExporter, ResultThatItHasStoredIsRecognized) {
+  ResultHeader header{.sequence = 9, .stream_id = 8, .origin_id = 1};
+  PartitionProgress progress{.streams = {load_position_of_old_exporter(header)}};
+  EXPECT_EQ(progress.add_result(header, 1), 1);
+  // A restored stream uses the sequence for another chunk.
+  header.origin_id = 2;
+  EXPECT_EQ(progress.add_result(header, 1), 0);
+  EXPECT_EQ(reserve_event_index_offset(header, progress, {}), 10'000'000);
 }
 
 TEST(LineKeys, PiecesAfterARestoreShareAnOffsetAndAnAbortAfterPiecesHasNone) {

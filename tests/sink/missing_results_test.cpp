@@ -163,6 +163,30 @@ TEST_F(MissingResultsTest, ReturnToLaterDisksDeliversTheirUnreadResults) {
   EXPECT_EQ(reader.missing_results[0].cause, Cause::kRecovered);
 }
 
+TEST_F(MissingResultsTest, OtherEntriesBetweenResultsDisplaceNoSkippedRange) {
+  constexpr uint64_t kResultCount = 12;
+  store_results(0, 1);
+  const PartitionCursor cursor = read_retained_results().headers.back().cursor;
+  start_from_disks(1'000'000);
+  for (uint64_t sequence = 1; sequence < kResultCount; ++sequence) {
+    store_results(sequence, sequence + 1);
+    simulation_.run_for(1s);
+    log_.lose_partition();
+    log_.last_index += 3'000'000;
+    log_.acquire_partition();
+  }
+  const EntryIndex second_start_index = log_.last_index + 10;
+  start_from_disks(second_start_index);
+  store_results(kResultCount, kResultCount + 1);
+
+  const RecordingReader& reader = read_retained_results({.start_cursors = {cursor}});
+  ASSERT_EQ(reader.headers.size(), kResultCount);
+  const SkippedRanges& ranges = reader.client.get_skipped_ranges(0);
+  ASSERT_EQ(ranges.size(), 2);
+  EXPECT_TRUE(ranges[0].includes_index(cursor.index + 1));
+  EXPECT_TRUE(ranges[1].includes_index(second_start_index));
+}
+
 TEST_F(MissingResultsTest, DeletionOfAnotherTenantHidesNoRestore) {
   start_from_disks(1000);
   store_results(0, 1);

@@ -12,6 +12,7 @@ import pytest
 from conftest import BUILD_DIRECTORY, TIMEOUT_S, Cluster, ExitCode, parse_lines, run_eagerpipe, wait_until
 from export_destinations import Database, read_exported_files, start_database
 from stream_results import SMALL_CLUSTER, analyze, generate_capture, get_chunks, group_by_stream
+from test_stored_data import count_unread_bytes
 
 database = pytest.fixture(start_database, name="database")
 
@@ -217,6 +218,28 @@ def test_line_larger_than_the_sinks_log_outlasts_restarts_of_its_exporter(start_
         if kind == "postgresql":  # The line lacks the fields that read_events compares with the columns.
             return parse_lines(request.getfixturevalue("database").query("SELECT event FROM eagerpipe_events"))
         return read_events()
+
+    expected = analyze(path, "--config", cluster.directory.with_suffix(".toml"))
+    assert wait_until(export_retained_pieces, "the line is exported", TIMEOUT_S) == expected
+
+
+def test_line_larger_than_the_sinks_log_outlasts_a_new_consumer_name(start_cluster, tmp_path):
+    log_bytes = 8 << 20
+    stage = f'[[pipeline.stages]]\ntype = "synthetic"\nsettings.result_bytes = {log_bytes}'
+    cluster = start_cluster(f"{SMALL_CLUSTER}log_limit_bytes = {log_bytes}\n{stage}", "--set", "sink.retention_s=0")
+    destination = tmp_path / "output"
+    cluster.run("consumer", "create", "first")
+    path = generate_capture(tmp_path / "capture", 1000)
+    cluster.run("send", path)
+    wait_until(lambda: count_unread_bytes(cluster, "first") > 0, "the sink has the first piece")
+    cluster.run("export", "--consumer", "first", "--once", "--to", destination)
+    wait_until(lambda: "no longer retains" in cluster.run("results").stderr, "the sink has deleted the first piece")
+    assert read_exported_files(destination) == []
+    cluster.run("consumer", "delete", "first")
+
+    def export_retained_pieces() -> list[Any]:
+        assert "lost" not in export_once(cluster, destination)
+        return read_exported_files(destination)
 
     expected = analyze(path, "--config", cluster.directory.with_suffix(".toml"))
     assert wait_until(export_retained_pieces, "the line is exported", TIMEOUT_S) == expected

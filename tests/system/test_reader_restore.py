@@ -41,11 +41,16 @@ class Readers:
             self._cluster.run("consumer", "delete", name)
         self._consumer_names = {f"{name}-next": value for name, value in self._consumer_names.items()}
 
-    def check_queries(self, expected_names: list[str]) -> None:
-        exports = {"files": read_exported_files(self._directory / "output"), "database": self._server.read_events()}
-        for reader, events in (exports | self._library_events).items():
+    def read_exports(self) -> dict[str, list[dict[str, Any]]]:
+        return {"files": read_exported_files(self._directory / "output"), "database": self._server.read_events()}
+
+    def check_query_names(self, expected_names: list[str]) -> None:
+        for reader, events in (self.read_exports() | self._library_events).items():
             assert sorted(event["dns"]["rrname"] for event in events if "dns" in event) == expected_names, reader
-        for reader, events in exports.items():
+
+    def check_queries(self, expected_names: list[str]) -> None:
+        self.check_query_names(expected_names)
+        for reader, events in self.read_exports().items():
             keys = {(e["stream_name"], e["generation"], e["sequence"], e["event_index"]) for e in events}
             assert len(keys) == len(events), reader
 
@@ -154,6 +159,28 @@ def test_return_to_later_disks_delivers_their_unread_results(start_cluster, tmp_
     send_queries("last")
     readers.read_results()
     readers.check_queries(sorted(names))
+
+
+def test_restore_repeats_no_result_of_a_stream_with_many_later_ones(start_cluster, tmp_path, database):
+    cluster = start_cluster(SMALL_CLUSTER.replace("partition_count = 64", "partition_count = 1"))
+    readers = Readers(cluster, tmp_path, database)
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("classification")))
+    names = ["first", "second", "open"]
+    for name in names:
+        send_query(cluster, name, name, is_last=name != "open")
+    create_backup(cluster, tmp_path / "backup")
+    cluster.run("stream", "close", "open")
+    for name in make_names("later", 100):
+        names.append(name)
+        send_query(cluster, name, name, is_last=True)
+    cluster.read_results(len(names))
+    readers.read_results()
+    restore_backup(cluster, tmp_path / "backup")
+    send_query(cluster, "new")
+    for name in ("first", "second", "new"):
+        wait_for_query(cluster, name)
+    readers.read_results()
+    readers.check_query_names(sorted([*names, "new"]))
 
 
 def test_old_ingress_disks_repeat_no_finished_stream(start_cluster, tmp_path):

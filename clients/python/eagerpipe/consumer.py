@@ -60,6 +60,7 @@ class _Header:
     stream_id: int
     result_offset: int
     origin_id: int
+    start_index: int
     received_bytes: bytearray
 
 
@@ -76,10 +77,15 @@ class _Subscription:
     """The cursors make a read exact through any failure."""
 
     def __init__(
-        self, cluster: Cluster, stream_name: str, cursors: dict[int, int], on_missing: Callable[[MissingResults], None]
+        self,
+        cluster: Cluster,
+        stream_name: str,
+        cursors: dict[int, int] | None,
+        on_missing: Callable[[MissingResults], None],
     ) -> None:
-        self.links = SinkLinks(cluster, stream_name, cursors)
-        self._cursors = cursors
+        self._stores_positions = cursors is not None
+        self._cursors = {} if cursors is None else cursors
+        self.links = SinkLinks(cluster, stream_name, self._cursors)
         self._on_missing = on_missing
         self._lagging_partitions = set(self.links.partitions)
         self._reported_lost_partitions: set[int] = set()
@@ -116,10 +122,10 @@ class _Subscription:
         elif message.type == _RESULT_HEADER:
             partition, index = reader.read_numbers("HQ")
             result = Result(reader.read_string(), reader.read_string(), *reader.read_numbers("IQ?"))
-            byte_count, piece_index, result.is_partial, continues_line, stream_id, offset = reader.read_numbers(
+            byte_count, piece_index, result.is_partial, continues_line, origin_id, offset = reader.read_numbers(
                 "QI??QQ"
             )
-            origin_id = 0 if reader.is_at_end() else reader.read_number("Q")
+            stream_id, start_index = (origin_id, 0) if reader.is_at_end() else reader.read_numbers("QQ")
             self._headers[link] = _Header(
                 partition,
                 index,
@@ -130,6 +136,7 @@ class _Subscription:
                 stream_id,
                 offset,
                 origin_id,
+                start_index,
                 bytearray(),
             )
             if partition not in self._transfers or self._transfers[partition].index != index:
@@ -160,11 +167,11 @@ class _Subscription:
             tenant, stream_name = reader.read_string(), reader.read_string()
             self._on_missing(MissingResults(cause, partition, tenant, stream_name, *reader.read_numbers("IQQ")))
             if cause != "lost":
-                self._get_positions(partition).advance_cursor(index, cause == "deleted")
+                self._get_positions(partition).advance_cursor(index, 0 if cause == "deleted" else index)
 
     def _get_positions(self, partition: int) -> PartitionPositions:
         if partition not in self._positions:
-            self._positions[partition] = PartitionPositions(partition, self._cursors)
+            self._positions[partition] = PartitionPositions(partition, self._cursors, self._stores_positions)
         return self._positions[partition]
 
     def _take_result(self, link: Link) -> Result | None:
@@ -175,7 +182,7 @@ class _Subscription:
         del self._headers[link]
         if (piece := self._remove_repeated_bytes(header)) is not None:
             header.result.lines = self._take_whole_lines(header, piece)
-        positions.advance_cursor(header.index)
+        positions.advance_cursor(header.index, header.start_index)
         return None if piece is None else header.result
 
     def _remove_repeated_bytes(self, header: _Header) -> bytes | None:
@@ -230,7 +237,7 @@ def read_results(
     `on_missing` is called for results that the sink has deleted or lost. The default logs a warning.
     """
     on_missing = on_missing or _create_missing_results_logger()
-    subscription = _Subscription(cluster, stream_name, {} if cursors is None else cursors, on_missing)
+    subscription = _Subscription(cluster, stream_name, cursors, on_missing)
     try:
         while follow or not subscription.is_caught_up():
             if result := subscription.wait_for_result():

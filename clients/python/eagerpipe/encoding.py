@@ -27,6 +27,9 @@ class Reader:
         self._data = data
         self._offset = 0
 
+    def get_offset(self) -> int:
+        return self._offset
+
     def is_at_end(self) -> bool:
         return self._offset == len(self._data)
 

@@ -6,44 +6,79 @@ docs/client-library.md describes how a reader's cursors hold these positions.
 import struct
 import zlib
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from .encoding import Error, Reader, pack
 
-# Ingress replays nothing of a stream once it has heard of its end.
-_MAX_ENDED_STREAM_COUNT = 8
 _MAX_POSITION_COUNT = 32
 _MAX_STORED_POSITION_COUNT = 64
-# A start from disks continues at the wall time in whole seconds, counted in microseconds.
-_MIN_SKIPPED_INDEX_COUNT = 500_000
+_MAX_ENDED_RANGE_COUNT = 64
+_MAX_STORED_ENDED_RANGE_COUNT = 16
 _MAX_SKIPPED_RANGE_COUNT = 4
+_MAX_INTEGER = (1 << 64) - 1
 _FIRST_WORD_KEY, _WORD_KEY_STEP, _WORD_BYTES = 1 << 30, 1 << 16, 6
-_POSITION_LAYOUT = "QQQQQ?"
+# A result changes few words, so only the blocks that differ are stored again.
+_BLOCK_BYTES = 8 * _WORD_BYTES
+_POSITION_LAYOUT = "QQQQQ"
 
 
-class _Position(NamedTuple):
-    sequence: int = 0
-    byte_count: int = 0
-    is_ended: bool = False
+@dataclass(eq=False)
+class _Position:
+    """The reader has an origin's results from `first_sequence` to `end`, which is a sequence and a result offset."""
+
+    stream_id: int
+    origin_id: int
+    first_sequence: int
+    end: tuple[int, int]
+
+    def encode(self) -> bytes:
+        return pack(_POSITION_LAYOUT, self.stream_id, self.origin_id, self.first_sequence, *self.end)
+
+
+class _EndedRange(NamedTuple):
+    """The reader has these sequences of consecutive origins."""
+
+    first_origin_id: int
+    origin_count: int
+    first_sequence: int
+    end_sequence: int
+
+    def get_offset(self, origin_id: int) -> int:
+        return (origin_id - self.first_origin_id) & _MAX_INTEGER
+
+    def includes_result(self, origin_id: int, sequence: int) -> bool:
+        return self.get_offset(origin_id) < self.origin_count and self.first_sequence <= sequence < self.end_sequence
+
+
+def _pack_list(elements: list[bytes]) -> bytes:
+    return pack("I", len(elements)) + b"".join(elements)
 
 
 class PartitionPositions:
     """How far a reader has come in the streams of one partition. It keeps that partition's part of `cursors`."""
 
-    def __init__(self, partition: int, cursors: dict[int, int]) -> None:
+    def __init__(self, partition: int, cursors: dict[int, int], stores_positions: bool) -> None:
         self._partition = partition
         self._cursors = cursors
-        # By stream, origin and first sequence. The last has advanced last.
-        self._positions: dict[tuple[int, ...], _Position] = {}
+        self._stores_positions = stores_positions
+        # Of the open streams, by stream identifier.
+        self._streams: dict[int, list[_Position]] = {}
+        # The encodings of the same positions. `cursors` has the last ones.
+        self._encodings: dict[_Position, bytes] = {}
+        # The last has changed last.
+        self._ended_ranges: list[_EndedRange] = []
         # Between these pairs of indexes, other disks can have results that the reader lacks.
         self._skipped_ranges: list[tuple[int, ...]] = []
+        self._stored_data = b""
         # Without valid words, as after an edit of the cursors, the reader knows no position.
         with suppress(Error, OverflowError, struct.error):
             self._load_positions()
 
     def has_index(self, index: int) -> bool:
-        is_skipped = any(previous < index < following for previous, following in self._skipped_ranges)
-        return index <= self._cursors.get(self._partition, 0) and not is_skipped
+        return index <= self._cursors.get(self._partition, 0) and not any(
+            previous < index < following for previous, following in self._skipped_ranges
+        )
 
     def add_result(
         self, stream_id: int, origin_id: int, sequence: int, end: tuple[int, int], is_last: bool
@@ -52,72 +87,91 @@ class PartitionPositions:
 
         Returns how many bytes of the result the reader had, or None if it had all up to `end`.
         """
-        keys = self._list_keys(stream_id)
-        key = max(
-            (key for key in keys if key[1] == origin_id and key[2] <= sequence <= self._positions[key].sequence),
-            key=self._positions.__getitem__,
-            default=(stream_id, origin_id, sequence),
-        )
-        position = self._positions.get(key, _Position())
-        if end <= position[:2]:
+        if any(ended.includes_result(origin_id, sequence) for ended in self._ended_ranges):
             return None
-        if self._positions.pop(key, None) is None and len(keys) >= _MAX_POSITION_COUNT:
-            del self._positions[keys[0]]
-        self._positions[key] = _Position(*end)
+        positions = self._streams.setdefault(stream_id, [])
+        position = max(
+            (p for p in positions if p.origin_id == origin_id and p.first_sequence <= sequence <= p.end[0]),
+            key=lambda p: p.end,
+            default=None,
+        )
+        if position is None:
+            positions.append(position := _Position(stream_id, origin_id, sequence, (sequence, 0)))
+            if len(positions) > _MAX_POSITION_COUNT:
+                del self._encodings[positions.pop(0)]
+        elif end <= position.end:
+            return None
+        elif self._stores_positions and position not in list(self._encodings)[-_MAX_STORED_POSITION_COUNT:]:
+            del self._encodings[position]
+        known_bytes, position.end = position.end[1], end
+        self._encodings[position] = position.encode()
         if is_last:
-            self._end_stream(stream_id)
-        return position.byte_count
+            self._end_stream(position)
+        return known_bytes
 
-    def _end_stream(self, stream_id: int) -> None:
-        for key in self._list_keys(stream_id):
-            self._positions[key] = self._positions.pop(key)._replace(is_ended=True)
-        ended_keys = [key for key, other in self._positions.items() if other.is_ended]
-        if len({key[0] for key in ended_keys}) > _MAX_ENDED_STREAM_COUNT:
-            for key in ended_keys:
-                if key[0] == ended_keys[0][0]:
-                    del self._positions[key]
-
-    def advance_cursor(self, index: int, is_deletion: bool = False) -> None:
-        """`index` is unread."""
+    def advance_cursor(self, index: int, start_index: int) -> None:
+        """`index` is unread. The indexes before it are a skipped range if they include `start_index`."""
         previous_index = cursor_index = self._cursors.get(self._partition, 0)
         for number, (previous, following) in enumerate(self._skipped_ranges):
             if previous < index < following:
                 previous_index, self._skipped_ranges[number] = previous, (index, following)
-        if not is_deletion and index - previous_index > _MIN_SKIPPED_INDEX_COUNT:
+        if previous_index < min(start_index, index - 1):
             self._skipped_ranges = sorted([*self._skipped_ranges, (previous_index, index)])[-_MAX_SKIPPED_RANGE_COUNT:]
-        self._store_cursor(max(index, cursor_index))
+        if self._stores_positions:
+            self._store_cursor(max(index, cursor_index))
+        else:
+            self._cursors[self._partition] = max(index, cursor_index)
+
+    def _end_stream(self, last: _Position) -> None:
+        for position in self._streams.pop(last.stream_id):
+            del self._encodings[position]
+            # Other disks can have later chunks of an origin, unless it has accepted the last.
+            end_sequence = _MAX_INTEGER if position is last else position.end[0]
+            self._add_ended_range(_EndedRange(position.origin_id, 1, position.first_sequence, end_sequence))
+
+    def _add_ended_range(self, added: _EndedRange) -> None:
+        others = []
+        for other in self._ended_ranges:
+            precedes = other.get_offset(added.first_origin_id) == other.origin_count
+            if other[2:] == added[2:] and (precedes or added.get_offset(other.first_origin_id) == added.origin_count):
+                added = (other if precedes else added)._replace(origin_count=other.origin_count + added.origin_count)
+            else:
+                others.append(other)
+        self._ended_ranges = [*others, added][-_MAX_ENDED_RANGE_COUNT:]
 
     def _store_cursor(self, index: int) -> None:
-        ended_ids = [key[0] for key, position in self._positions.items() if position.is_ended]
-        stored = [
-            pack(_POSITION_LAYOUT, *key, *position)
-            for key, position in self._positions.items()
-            if not position.is_ended or key[0] == ended_ids[-1]
-        ][-_MAX_STORED_POSITION_COUNT:]
-        body = pack("I", len(stored)) + b"".join(stored)
-        body += pack("I", len(self._skipped_ranges)) + b"".join(pack("QQ", *pair) for pair in self._skipped_ranges)
-        data = pack("I", zlib.crc32(pack("Q", index) + body)) + body if stored or self._skipped_ranges else b""
-        changes, key = {self._partition: index}, _FIRST_WORD_KEY + self._partition
-        for offset in range(0, len(data), _WORD_BYTES):
-            changes[key] = int.from_bytes(data[offset : offset + _WORD_BYTES], "little")
-            key += _WORD_KEY_STEP
+        body = _pack_list([pack("QQ", *pair) for pair in self._skipped_ranges])
+        body += _pack_list([pack("QQQQ", *ended) for ended in self._ended_ranges[-_MAX_STORED_ENDED_RANGE_COUNT:]])
+        body += _pack_list(list(self._encodings.values())[-_MAX_STORED_POSITION_COUNT:])
+        data = pack("I", zlib.crc32(pack("Q", index) + body)) + body if any(body) else b""
+        changes = {self._partition: index}
+        for start in range(0, len(data), _BLOCK_BYTES):
+            if (block := data[start : start + _BLOCK_BYTES]) != self._stored_data[start : start + _BLOCK_BYTES]:
+                key = self._get_key(start)
+                for offset in range(0, len(block), _WORD_BYTES):
+                    changes[key] = int.from_bytes(block[offset : offset + _WORD_BYTES], "little")
+                    key += _WORD_KEY_STEP
         self._cursors.update(changes)
+        self._stored_data = data
+        key = self._get_key(len(data) + _WORD_BYTES - 1)
         while self._cursors.pop(key, None) is not None:
             key += _WORD_KEY_STEP
 
-    def _list_keys(self, stream_id: int) -> list[tuple[int, ...]]:
-        return [key for key in self._positions if key[0] == stream_id]
+    def _get_key(self, offset: int) -> int:
+        return _FIRST_WORD_KEY + offset // _WORD_BYTES * _WORD_KEY_STEP + self._partition
 
     def _load_positions(self) -> None:
-        data, key = b"", _FIRST_WORD_KEY + self._partition
-        while key in self._cursors:
+        data = b""
+        while (key := self._get_key(len(data))) in self._cursors:
             data += self._cursors[key].to_bytes(_WORD_BYTES, "little")
-            key += _WORD_KEY_STEP
         reader = Reader(data)
         checksum = reader.read_number("I")
-        stored = reader.read_list(lambda: reader.read_numbers(_POSITION_LAYOUT))
         skipped_ranges = reader.read_list(lambda: reader.read_numbers("QQ"))
-        body = data[4 : struct.calcsize(f"<III{_POSITION_LAYOUT * len(stored)}{'QQ' * len(skipped_ranges)}")]
-        if checksum == zlib.crc32(pack("Q", self._cursors.get(self._partition, 0)) + body):
-            self._skipped_ranges = skipped_ranges
-            self._positions = {fields[:3]: _Position(*fields[3:]) for fields in stored}
+        ended_ranges = reader.read_list(lambda: _EndedRange(*reader.read_numbers("QQQQ")))
+        positions = reader.read_list(lambda: reader.read_numbers(_POSITION_LAYOUT))
+        if checksum == zlib.crc32(pack("Q", self._cursors.get(self._partition, 0)) + data[4 : reader.get_offset()]):
+            self._skipped_ranges, self._ended_ranges = skipped_ranges, ended_ranges
+            for stream_id, origin_id, first_sequence, sequence, byte_count in positions:
+                position = _Position(stream_id, origin_id, first_sequence, (sequence, byte_count))
+                self._streams.setdefault(stream_id, []).append(position)
+                self._encodings[position] = position.encode()
