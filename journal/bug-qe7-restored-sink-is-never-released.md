@@ -10,4 +10,4 @@ gets no notice, and the library's caller gets no result that it would commit.
 **Fix.** The sink stores that cursor for a client that does not reread. If the sink lacks the caller's cursor, the library commits the
 notice's in its place, unless it has returned a result of that partition that the caller has not committed.
 
-**Test.** `test_library_consumer_without_a_new_result_releases_those_of_the_backup`. The client of 0.1.0 was checked only by the tester's script.
+**Test.** `test_library_consumer_without_a_new_result_releases_those_of_the_backup`. For a client of 0.1.0, `CursorFromAfterABackupReleasesResultsIfItsClientGetsNoNotice`.

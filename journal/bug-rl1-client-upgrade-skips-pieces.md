@@ -12,6 +12,6 @@ A reader without a consumer, which the sink cannot identify, still lost pieces, 
 
 **Fix.** Joining and that entry kind were removed, so a cursor means the same to every client.
 
-**Cost.** A client of 0.1.0 takes each piece for a result again.
+**Cost.** A named consumer of 0.1.0 is [refused at a piece](bug-op17-pieces-for-old-clients.md).
 
-**Test.** `PiecesKnownIssue.ReaderWithoutOptionalFieldsGetsWholeResults` reports it if joining returns.
+**Test.** `ConsumerWithoutOptionalFieldsIsRefusedAtAPieceAndLosesNothing` fails if joining returns.

@@ -10,6 +10,6 @@ this happens only to a result larger than the log.
 
 **Fix.** Joining was removed: every subscriber gets each piece as soon as it is committed.
 
-**Cost.** A client of 0.1.0 takes each piece for a result again.
+**Cost.** A named consumer of 0.1.0 is [refused at a piece](bug-op17-pieces-for-old-clients.md).
 
-**Test.** `PiecesKnownIssue.ReaderWithoutOptionalFieldsGetsWholeResults` reports it if joining returns.
+**Test.** `ConsumerWithoutOptionalFieldsIsRefusedAtAPieceAndLosesNothing` fails if joining returns.

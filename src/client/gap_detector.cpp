@@ -1,5 +1,7 @@
 #include "client/gap_detector.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace eagerpipe {
@@ -27,6 +29,9 @@ void GapDetector::check_result(const ResultHeader& header) {
     throw_gap_error();
   }
   previous_result_ = header;
+  if (header.stream.generation >= position_.first) {
+    position_ = {header.stream.generation, header.sequence + (header.is_partial ? 0 : 1)};
+  }
   started_tenants_.emplace(header.cursor.partition, header.stream.tenant);
 }
 
@@ -35,6 +40,14 @@ void GapDetector::check_missing_results(const ResultsMissing& missing, bool is_c
     return;
   }
   is_start_unknown_ |= !is_caught_up;
+  if (missing.is_stream_deleted) {
+    const std::pair end(missing.stream.generation, missing.next_sequence);
+    // The sink forgets a stream only after its last result.
+    if (is_caught_up && (end > position_ || (end < position_ && previous_result_ && !previous_result_->is_last))) {
+      throw_gap_error();
+    }
+    position_ = std::max(position_, end);
+  }
   if (is_caught_up && has_stream_filter_) {
     is_after_deletion_ = true;
   } else if (is_caught_up || started_tenants_.contains({missing.cursor.partition, missing.stream.tenant})) {

@@ -25,6 +25,9 @@ class GapDetector {
   /// next result then decides.
   std::optional<ResultHeader> previous_result_;
   bool is_after_deletion_ = false;
+  /// If no result follows, the generation and sequence decide up to which the results were read, or deleted before
+  /// that.
+  std::pair<uint32_t, uint64_t> position_;
   /// A deletion preceded the read, so the first result may have any sequence.
   bool is_start_unknown_ = false;
 };

@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 
 #include "export/event_filter.h"
-#include "protocol/event_lines.h"
 #include "stages/events/json_limits.h"
 
 namespace eagerpipe {
@@ -27,9 +26,9 @@ inline void append_column(std::string& row, std::string_view text) {
 /// Appends the last column. A tab or CR is whitespace in JSON, and becomes a blank. jsonb cannot hold U+0000, so if a
 /// plugin stage writes one, it becomes the four characters \x00, as in the built-in stages. Any other line of a
 /// plugin that jsonb would refuse becomes a JSON string.
-inline void append_json_column(std::string& row, std::string_view json) {
+inline void append_json_column(std::string& row, std::string_view json, std::string_view event_type) {
   std::string quoted_line;
-  if (!is_built_in_event_type(find_event_type(json)) && !is_storable_json(json)) {
+  if ((!is_built_in_event_type(event_type) || may_exceed_json_limits(json)) && !is_storable_json(json)) {
     quoted_line = nlohmann::json(json).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
     json = quoted_line;
   }

@@ -118,7 +118,7 @@ class PostgresqlTarget final : public ExportTarget {
         for (const std::string_view column : {event_type, find_timestamp(fields), interval.start, interval.end}) {
           append_column(rows_, column);
         }
-        append_json_column(rows_, line);
+        append_json_column(rows_, line, event_type);
         if (rows_.size() >= kCopyBufferBytes) {
           send_rows();
         }

@@ -124,7 +124,8 @@ struct ResultHeader {
   /// from before version 0.3.0. After a restore or a recovery, a stream can have another chunk with the same
   /// `sequence`, but never with the same origin too (I15).
   uint64_t origin_id = 0;
-  /// The index at which the partition had last started from its disks when it stored this result; 0 if unknown.
+  /// The index at which the partition had last started from its disks when it stored this result. It may be 0 unless
+  /// this is the stream's first result since then.
   uint64_t start_index = 0;
 
   template <class Archive>
@@ -135,7 +136,10 @@ struct ResultHeader {
     if constexpr (Archive::is_loading::value) {
       stream_id = origin_id;
     }
-    serialize_appended(archive, stream_id, start_index);
+    serialize_appended(archive, stream_id);
+    if (Archive::is_loading::value || start_index != 0) {
+      serialize_appended(archive, start_index);
+    }
   }
 };
 
@@ -168,6 +172,10 @@ struct ResultsMissing {
   /// Those of the stream's next result.
   uint64_t stream_id = 0;
   uint64_t origin_id = 0;
+  /// For kDeleted: the subscription has a stream name, of which no result is retained. `stream.generation` is then the
+  /// latest one with results that the sink remembers, and `next_sequence` its position; both are 0 if there is none.
+  bool is_stream_deleted = false;
+  uint64_t next_sequence = 0;
 
   bool advances_cursor() const { return cause != Cause::kLost; }
 
@@ -177,7 +185,7 @@ struct ResultsMissing {
     if constexpr (Archive::is_loading::value) {
       stream_id = origin_id;
     }
-    serialize_appended(archive, stream_id);
+    serialize_appended(archive, stream_id, is_stream_deleted, next_sequence);
   }
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 #include <span>
+#include <tuple>
 
 #include "base/error.h"
 #include "sink/sink_route.h"
@@ -48,8 +49,13 @@ ResultPartition::ResultPartition(const ShardContext& context, ReplicatedLog& log
       committed_index_(log.get_next_index(id) - 1),
       recovery_index_(
           context.map.get().sink_partitions[id].history == 0 ? 0 : get_start_index(&PartitionInfo::history_offset)),
-      start_indexes_{0, get_start_index(&PartitionInfo::index_offset)},
-      last_gap_index_(recovery_index_) {}
+      last_gap_index_(recovery_index_) {
+  // No disks have indexes below those of the partition's creation.
+  if (const PartitionInfo& assignment = context.map.get().sink_partitions[id];
+      assignment.history != 0 || assignment.index_offset != assignment.history_offset) {
+    start_indexes_.insert(get_start_index(&PartitionInfo::index_offset));
+  }
+}
 
 bool ResultPartition::load_entries(size_t max_count) {
   // Results go last, because they need their streams' entries, which may follow them.
@@ -200,6 +206,8 @@ ResultPartition::Commit ResultPartition::apply(const EntryView& entry) {
   const Kind kind = get_sink_entry_kind(entry.key);
   if (kind == Kind::kCursor && !entry.metadata.empty()) {
     load_entry(entry);
+    std::erase_if(uncommitted_cursors_,
+                  [this](const auto& cursor) { return cursor.second <= get_cursor(cursor.first); });
     update_accounts();
     return {.consumer_id = entry.key >> kConsumerIdShift};
   }
@@ -247,7 +255,8 @@ const ResultRecord& ResultPartition::add_record(SinkStream& stream, const EntryV
   const uint64_t origin_id = result.origin_id == 0 ? stream.id : result.origin_id;
   records.push_back({entry.index, &stream, result.position.sequence, offset, result.result_offset, origin_id,
                      static_cast<uint32_t>(entry.payload_bytes), result.wall_time_s, result.position.piece_index,
-                     result.is_last, result.is_partial(), result.continues_line, follows_lost_results});
+                     result.is_last, result.is_partial(), result.continues_line, follows_lost_results,
+                     result.start_index != 0});
   set_unread_bytes(results, results.unread_bytes + get_log_bytes(entry.payload_bytes));
   return records.back();
 }
@@ -360,7 +369,7 @@ EntryHeader ResultPartition::make_result_header(const SinkStream& stream, Result
   entry.stream_id = stream.id;
   entry.stream = stream.info;
   entry.position = stream.appended;
-  entry.start_index = *start_indexes_.rbegin();
+  entry.start_index = stream.has_new_result ? 0 : *start_indexes_.rbegin();
   entry.wall_time_s = static_cast<uint32_t>(context_.loop.get_wall_time_s());
   return {.key = get_tenant_key(stream.info.tenant, Kind::kResult), .metadata = encode_temporary(entry)};
 }
@@ -369,6 +378,7 @@ void ResultPartition::record_appended(SinkStream& stream, const ResultEntry& ent
                                       Slice cached_payload) {
   stream.appended = entry.position.get_next(entry.is_partial());
   stream.prefix = entry.prefix;
+  stream.has_new_result = true;
   stream.is_ended = entry.is_last;
   stream.abandoned_piece_count = entry.is_partial() ? stream.abandoned_piece_count : 0;
   stream.retained_bytes += get_log_bytes(byte_count);
@@ -432,7 +442,7 @@ ResultHeader ResultPartition::describe_result(const ResultRecord& result) const 
           .stream_id = result.stream->id,
           .result_offset = result.result_offset,
           .origin_id = result.origin_id,
-          .start_index = *std::prev(start_indexes_.lower_bound(result.index))};
+          .start_index = !result.has_start_index ? 0 : *std::prev(start_indexes_.lower_bound(result.index))};
 }
 
 std::optional<ResultsMissing> ResultPartition::find_next_gap(const std::string& tenant, EntryIndex index) const {
@@ -453,6 +463,23 @@ std::optional<ResultsMissing> ResultPartition::find_next_gap(const std::string& 
     }
   }
   return next;
+}
+
+void ResultPartition::describe_deleted_stream(const std::string& name, ResultsMissing& deletion) const {
+  std::pair<uint32_t, uint64_t> latest_position;
+  for (const auto& [stream_id, stream] : streams_) {
+    if (stream.info.name != name || stream.info.tenant != deletion.stream.tenant) {
+      continue;
+    }
+    if (stream.retained_bytes > 0) {
+      return;
+    }
+    if (stream.committed != ResultPosition{}) {
+      latest_position = std::max(latest_position, {stream.info.generation, stream.committed.sequence});
+    }
+  }
+  deletion.is_stream_deleted = true;
+  std::tie(deletion.stream.generation, deletion.next_sequence) = latest_position;
 }
 
 bool ResultPartition::is_rolled_back(const std::string& tenant, EntryIndex index) const {
@@ -505,7 +532,14 @@ EntryIndex ResultPartition::get_cursor(uint64_t consumer_id) const {
 }
 
 bool ResultPartition::append_cursor(uint64_t consumer_id, EntryIndex index) {
-  return append_entry({.key = get_cursor_key(consumer_id), .metadata = encode(index)}) != 0;
+  // The entry replaces an uncommitted one of another link, which may be higher.
+  const auto uncommitted = uncommitted_cursors_.find(consumer_id);
+  index = std::max(index, uncommitted == uncommitted_cursors_.end() ? get_cursor(consumer_id) : uncommitted->second);
+  if (append_entry({.key = get_cursor_key(consumer_id), .metadata = encode(index)}) == 0) {
+    return false;
+  }
+  uncommitted_cursors_[consumer_id] = index;
+  return true;
 }
 
 void ResultPartition::count_unread_bytes(std::map<std::string, std::map<uint64_t, uint64_t>>& counts) const {

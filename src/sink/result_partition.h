@@ -40,6 +40,8 @@ struct SinkStream : WaitListHook<> {
   bool is_ended = false;
   /// Its stream entry is in the log, committed or not.
   bool has_entry = false;
+  /// This primary has appended a result of it.
+  bool has_new_result = false;
   /// A route on this primary has begun a new result. That precedes the comparison's checkpoint only if it has failed.
   bool is_compared = false;
   /// Unless it is kAnalysisRevision, the next replay needs the stored results.
@@ -72,7 +74,10 @@ struct ResultRecord {
   bool is_last;
   bool is_partial;
   bool continues_line;
-  bool follows_lost_results;
+  bool follows_lost_results : 1;
+  bool has_start_index : 1;
+
+  bool is_piece() const { return is_partial || piece_index > 0; }
 };
 
 /// One tenant's committed results in one partition. It exists at least as long as the tenant has streams there.
@@ -88,7 +93,7 @@ struct TenantResults {
 };
 
 /// The state of a sink partition on its primary, which is a function of its live entries (sink_entries.h). Apart from
-/// loading, no method takes time in proportion to the stored results or streams (I14).
+/// loading and describe_deleted_stream, no method takes time in proportion to the stored results or streams (I14).
 class ResultPartition : public WaitListHook<> {
  public:
   /// What a committed entry has changed.
@@ -147,6 +152,8 @@ class ResultPartition : public WaitListHook<> {
   ResultHeader describe_result(const ResultRecord& result) const;
   /// The deletion or recovery with the lowest cursor after `index`.
   std::optional<ResultsMissing> find_next_gap(const std::string& tenant, EntryIndex index) const;
+  /// Adds what a reader of the streams with `name` needs to tell whether `deletion` has taken any of their results.
+  void describe_deleted_stream(const std::string& name, ResultsMissing& deletion) const;
   /// Whether `index` is one that the partition has skipped at a start from its disks. A reader with that cursor has had
   /// results that those disks lack, as after a restore from a backup, and may lack some with lower indexes.
   bool is_rolled_back(const std::string& tenant, EntryIndex index) const;
@@ -226,7 +233,7 @@ class ResultPartition : public WaitListHook<> {
   uint64_t ingress_history_ = 0;
   EntryIndex ingress_recovery_index_ = 0;
   /// The ResultHeader::start_index of each loaded result. The last is that of new ones.
-  std::set<EntryIndex> start_indexes_;
+  std::set<EntryIndex> start_indexes_{0};
   /// The cursors of report_rollback that precede no result, oldest first.
   std::vector<EntryIndex> notice_cursors_;
   /// When take_unrouted_streams continues, and from which identifier.
@@ -249,7 +256,9 @@ class ResultPartition : public WaitListHook<> {
   EntryIndex last_gap_index_ = 0;
   /// By the index of a result that follows lost ones, the first lost sequence.
   std::map<EntryIndex, uint64_t> first_lost_sequences_;
+  /// By consumer identifier.
   std::map<uint64_t, EntryIndex> cursors_;
+  std::map<uint64_t, EntryIndex> uncommitted_cursors_;
 };
 
 }  // namespace eagerpipe

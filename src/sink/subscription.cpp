@@ -34,7 +34,10 @@ Subscription::Subscription(Sink& sink, uint64_t id, std::unique_ptr<Link> link)
 
 void Subscription::on_message(MessageType type, ByteView body) {
   if (type == Subscribe::kType && channel_ == nullptr) {
-    subscribe(decode<Subscribe>(body));
+    auto request = decode<Subscribe>(body);
+    accepts_pieces_ = request.consumer_id == 0 ||
+                      body.size() > encode(request.consumer_id, request.tenant, request.stream_name).size();
+    subscribe(std::move(request));
   } else if (type == ReadPartitions::kType && channel_ != nullptr) {
     std::ranges::for_each(decode<ReadPartitions>(body).cursors, [this](const auto& cursor) { start_reading(cursor); });
   } else if (type == CommitCursors::kType && request_.consumer_id != 0) {
@@ -88,6 +91,12 @@ void Subscription::refuse(const std::string& message) {
 void Subscription::run_maintenance() {
   if (const std::string error = check_consumer(); !error.empty()) {
     refuse(error);
+    return;
+  }
+  if (is_blocked_by_piece_) {
+    refuse(
+        "a large result is stored in pieces, which a client of version 0.1.0 would take for whole results; upgrade the "
+        "client, and it continues at this result");
     return;
   }
   for (auto& [partition, cursor] : pending_cursors_) {
@@ -231,7 +240,7 @@ void Subscription::handle_new_result(PartitionId partition, const ResultRecord& 
   }
   // New results leave half of the credit to the partitions that have a backlog.
   if (cached_payload.size() != result.byte_count || result.follows_lost_results || !request_.stream_name.empty() ||
-      !caught_up_partitions_.empty() || !unavailable_partitions_.empty() ||
+      result.is_piece() || !caught_up_partitions_.empty() || !unavailable_partitions_.empty() ||
       get_transfer_room_bytes() <= result.byte_count + (ready_partitions_.empty() ? 0 : get_transfer_charge())) {
     queue_reader(partition, reader->second);
     return;
@@ -423,10 +432,17 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultParti
   if (!reader.is_queued) {
     return nullptr;
   }
+  const bool is_result = index == result_index;
+  const bool is_selected =
+      !is_result || request_.stream_name.empty() || request_.stream_name == result->stream->info.name;
+  if (is_result && is_selected && result->is_piece() && !accepts_pieces_) {
+    // The reader stays marked as queued, so it gets no later result.
+    is_blocked_by_piece_ = true;
+    return nullptr;
+  }
   ready_partitions_.push_back(id);
   reader.position = index;
-  const bool is_result = index == result_index;
-  if (is_result && !request_.stream_name.empty() && request_.stream_name != result->stream->info.name) {
+  if (!is_selected) {
     return nullptr;
   }
   // A trim of version 0.1.0 has only an upper bound, which can be in a range that the reader has seen skipped.
@@ -440,6 +456,10 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultParti
     missing = request_.accepts_missing_results ? partition.find_lost_results(*result) : std::nullopt;
   }
   if (missing) {
+    if (missing->cause == ResultsMissing::Cause::kDeleted && !request_.stream_name.empty() &&
+        !request_.tenant.empty() && missing->stream.tenant == request_.tenant) {
+      partition.describe_deleted_stream(request_.stream_name, *missing);
+    }
     missing->committed_index = partition.get_cursor(request_.consumer_id);
     transfer->missing = std::make_unique<ResultsMissing>(std::move(*missing));
   }

@@ -1,11 +1,17 @@
 #include "stages/events/json_limits.h"
 
+#include <cfloat>
+
 #include <nlohmann/json.hpp>
 
 #include "stages/events/text.h"
 
 namespace eagerpipe {
 namespace {
+
+/// Of a number written without an exponent.
+constexpr size_t kMaxDigitCount = 16'383;
+constexpr size_t kMaxDepth = 512;
 
 class JsonLimitChecker final : public nlohmann::json::json_sax_t {
  public:
@@ -32,10 +38,6 @@ class JsonLimitChecker final : public nlohmann::json::json_sax_t {
   }
 
  private:
-  /// Of a number written without an exponent.
-  static constexpr size_t kMaxDigitCount = 16'383;
-  static constexpr size_t kMaxDepth = 512;
-
   size_t depth_ = 0;
 };
 
@@ -44,6 +46,36 @@ class JsonLimitChecker final : public nlohmann::json::json_sax_t {
 bool is_storable_json(std::string_view text) {
   JsonLimitChecker checker;
   return nlohmann::json::sax_parse(text, &checker);
+}
+
+bool may_exceed_json_limits(std::string_view text) {
+  size_t depth = 0;
+  size_t digit_count = 0;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (character == '"') {
+      while (++index < text.size() && text[index] != '"') {
+        // Either can be invalid Unicode.
+        if (static_cast<uint8_t>(text[index]) >= 0x80 ||
+            (text[index] == '\\' && ++index < text.size() && text[index] == 'u')) {
+          return true;
+        }
+      }
+    } else if (character == '{' || character == '[') {
+      if (++depth > kMaxDepth) {
+        return true;
+      }
+    } else if (character == '}' || character == ']') {
+      --depth;
+    } else if (digit_count > 0 && (character == 'e' || character == 'E')) {
+      return true;
+    }
+    digit_count = character >= '0' && character <= '9' ? digit_count + 1 : 0;
+    if (digit_count > DBL_MAX_10_EXP) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace eagerpipe

@@ -1,6 +1,5 @@
 #include "export/copy_format.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace eagerpipe {
@@ -10,7 +9,7 @@ TEST(CopyFormat, EscapesSeparatorsAndReplacesOnlyNul) {
   std::string row;
   append_column(row, "a\tb\\N");
   append_column(row, "");
-  append_json_column(row, R"(["\u0000","\\u0000","\u0001\""])");
+  append_json_column(row, R"(["\u0000","\\u0000","\u0001\""])", "");
   EXPECT_EQ(row,
             "a\\\tb\\\\N\t\\N\t"
             R"(["\\\\x00","\\\\u0000","\\u0001\\""])"
@@ -19,7 +18,7 @@ TEST(CopyFormat, EscapesSeparatorsAndReplacesOnlyNul) {
 
 TEST(CopyFormat, JsonWhitespaceIsNoDelimiter) {
   std::string row = "a\t";
-  append_json_column(row, "[1,\t2]\r");
+  append_json_column(row, "[1,\t2]\r", "");
   EXPECT_EQ(row, "a\t[1, 2] \n");
 }
 
@@ -27,16 +26,25 @@ TEST(CopyFormat, JsonWhitespaceIsNoDelimiter) {
 TEST(CopyFormat, NumberBeyondTheRangeOfJsonbIsNotCopiedAsANumber) {
   const std::string line = R"({"event_type":"custom","custom":{"value":1e-99999}})";
   std::string row;
-  append_json_column(row, line);
+  append_json_column(row, line, "custom");
   EXPECT_EQ(row, R"("{\\"event_type\\":\\"custom\\",\\"custom\\":{\\"value\\":1e-99999}}")"
                  "\n");
 }
 
-TEST(CopyFormatKnownIssue, UnstorableNumberInABuiltInEventIsNotCopiedAsANumber) {
-  const std::string line = R"({"event_type":"dns","score":1e-99999})";
-  std::string row;
-  append_json_column(row, line);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(row, line + '\n'), "1e-99999");
+TEST(CopyFormat, UnstorableNumberInABuiltInEventIsNotCopiedAsANumber) {
+  const auto is_quoted = [](const std::string& value) {
+    std::string row;
+    append_json_column(row, R"({"event_type":"dns","name":"\\\"[\\","score":)" + value + "}", "dns");
+    return row.starts_with('"');
+  };
+  using std::string;
+  for (const string& value : {string("1e-99999"), string("2.5E+99999"), "0." + string(20'000, '1'),
+                              string(600, '[') + string(600, ']'), string(R"("\ud800")"), string("\"\xff\"")}) {
+    EXPECT_TRUE(is_quoted(value)) << value.substr(0, 20);
+  }
+  for (const char* value : {"1e-5", "[true,false]", R"("1e-99999")", R"("\ud83d\ude00")", "\"\xc3\xa4\""}) {
+    EXPECT_FALSE(is_quoted(value)) << value;
+  }
 }
 
 }  // namespace

@@ -95,6 +95,7 @@ class MemoryLog final : public ReplicatedLog {
 
   /// The follower answers no request for a proof of leadership.
   bool is_isolated = false;
+  bool is_commit_paused = false;
   uint64_t capacity_bytes = 1'000'000;
   /// What the backup's log holds for other primaries.
   uint64_t backup_bytes = 0;
@@ -148,7 +149,7 @@ class MemoryLog final : public ReplicatedLog {
     if (!is_isolated) {
       handler_->on_leadership_proved(0, loop_.get_time());
     }
-    while (committed_index_ < last_index) {
+    while (committed_index_ < last_index && !is_commit_paused) {
       const StoredEntry entry = entries.at(++committed_index_);
       for (const Release& release : entry.releases) {
         const size_t count = std::erase_if(entries, [&](const auto& candidate) {

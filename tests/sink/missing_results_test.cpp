@@ -1,6 +1,9 @@
 #include <gtest/gtest-spi.h>
 
+#include "base/error.h"
+#include "client/gap_detector.h"
 #include "sink/sink_entries.h"
+#include "tests/sink/minimal_reader.h"
 #include "tests/sink/sink_fixture.h"
 
 namespace eagerpipe {
@@ -185,6 +188,60 @@ TEST_F(MissingResultsTest, OtherEntriesBetweenResultsDisplaceNoSkippedRange) {
   ASSERT_EQ(ranges.size(), 2);
   EXPECT_TRUE(ranges[0].includes_index(cursor.index + 1));
   EXPECT_TRUE(ranges[1].includes_index(second_start_index));
+}
+
+TEST_F(MissingResultsTest, CursorFromAfterABackupReleasesResultsIfItsClientGetsNoNotice) {
+  store_results(0, 3);
+  start_from_disks(1000);
+  MinimalReader reader(peer_, node_.process.get_endpoint(1), kConsumerId);
+  reader.commit_cursor(500);
+  simulation_.run_for(1s);
+  delete_committed_results();
+  EXPECT_TRUE(read_retained_results().headers.empty());
+}
+
+TEST_F(MissingResultsTest, LowerCursorOfAnotherLinkReplacesNoCommit) {
+  store_results(0, 5);
+  const std::vector<ResultHeader> headers = read_retained_results().headers;
+  MinimalReader killed_reader(peer_, node_.process.get_endpoint(1), kConsumerId);
+  MinimalReader successor(peer_, node_.process.get_endpoint(1), kConsumerId);
+  log_.is_commit_paused = true;
+  killed_reader.commit_cursor(headers[4].cursor.index);
+  simulation_.run_for(50ms);
+  successor.commit_cursor(headers[1].cursor.index);
+  simulation_.run_for(50ms);
+  log_.is_commit_paused = false;
+  reload_partition();
+  EXPECT_TRUE(read_retained_results({.subscription = {kConsumerId, "acme"}}).headers.empty());
+}
+
+TEST_F(MissingResultsTest, ReaderOfOneStreamNoticesTheDeletionOfItsLastResults) {
+  const auto check_deletion = [&](GapDetector detector, const std::string& name) {
+    detector.check_missing_results(read_retained_results({.subscription = {0, "acme", name}}).missing_results.at(0),
+                                   true);
+    readers_.clear();
+  };
+  const GapDetector early_detector(true);
+  GapDetector paused_detector(true);
+  GapDetector complete_detector(true);
+  ScriptedRoute& route = open_route(describe_route(1));
+  route.send_result({}, "0\n");
+  route.send_result({.sequence = 1, .is_last = true}, "1\n");
+  const std::vector<ResultHeader> headers = consume_results();
+  ASSERT_EQ(headers.size(), 2);
+  paused_detector.check_result(headers[0]);
+  std::ranges::for_each(headers, [&](const ResultHeader& header) { complete_detector.check_result(header); });
+  delete_committed_results();
+  EXPECT_THROW(check_deletion(early_detector, "1"), Error);
+  EXPECT_NO_THROW(check_deletion(early_detector, "other"));
+  EXPECT_THROW(check_deletion(paused_detector, "1"), Error);
+  EXPECT_NO_THROW(check_deletion(complete_detector, "1"));
+
+  finished_stream_ids_.insert(route.open.stream_id);
+  routes_.clear();
+  ASSERT_TRUE(wait_until([&] { return get_status()["stored_stream_count"] == 0; }, 1min));
+  EXPECT_THROW(check_deletion(paused_detector, "1"), Error);
+  EXPECT_NO_THROW(check_deletion(complete_detector, "1"));
 }
 
 TEST_F(MissingResultsTest, DeletionOfAnotherTenantHidesNoRestore) {

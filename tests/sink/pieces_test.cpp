@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "sink/sink_entries.h"
+#include "tests/sink/minimal_reader.h"
 #include "tests/sink/sink_fixture.h"
 
 namespace eagerpipe {
@@ -184,6 +185,30 @@ TEST_F(PiecesTest, MalformedInputThatTheTimerReadsClosesOnlyItsRoute) {
   EXPECT_EQ(open_route(describe_route(1)).attached->committed_count, 1);
 }
 
+TEST_F(PiecesTest, ConsumerWithoutOptionalFieldsIsRefusedAtAPieceAndLosesNothing) {
+  const Endpoint sink = node_.process.get_endpoint(1);
+  MinimalReader consumer(peer_, sink, kConsumerId);
+  const MinimalReader reader(peer_, sink, 0);
+  ScriptedRoute& route = open_route(describe_route(1));
+  route.send_result({}, "first\n");
+  ASSERT_TRUE(wait_until([&] { return consumer.headers.size() == 1; }));
+  consumer.commit_cursor(consumer.headers[0].cursor.index);
+  simulation_.run_for(100ms);
+  EXPECT_EQ(consumer.refusal, "");
+
+  const std::string text = create_lines(400'000);
+  route.send_result({.sequence = 1, .is_last = true}, text);
+  ASSERT_TRUE(wait_until([&] { return !reader.headers.empty() && reader.headers.back().is_last; }));
+  const MinimalReader restarted_consumer(peer_, sink, kConsumerId);
+  simulation_.run_for(1min);
+  EXPECT_EQ(consumer.headers.size(), 1);
+  EXPECT_TRUE(restarted_consumer.headers.empty());
+  for (const std::string& refusal : {consumer.refusal, restarted_consumer.refusal}) {
+    EXPECT_NE(refusal.find("upgrade"), std::string::npos) << refusal;
+  }
+  EXPECT_TRUE(read_retained_results({.subscription = {kConsumerId, "acme"}}).texts["1"] == text);
+}
+
 using PiecesKnownIssue = PiecesTest;
 
 TEST_F(PiecesKnownIssue, ReaderWithOnlyItsCursorGetsTheRestOfACutLine) {
@@ -193,47 +218,6 @@ TEST_F(PiecesKnownIssue, ReaderWithOnlyItsCursorGetsTheRestOfACutLine) {
   ASSERT_TRUE(wait_until([&] { return first_reader.headers.size() == 2; }));
   const std::string text = read_retained_results({.start_cursors = {first_reader.headers[0].cursor}}).texts["1"];
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(text == line), "text == line");
-}
-
-/// Records the result headers of partition 0. Like a client of 0.1.0, it sends no optional field of Subscribe.
-class MinimalReader final : LinkHandler, ReceiverHandler {
- public:
-  MinimalReader(TestProcess& process, const Endpoint& sink, uint64_t consumer_id)
-      : link_(process.transport.connect(sink, Service::kConsumer, *this)) {
-    link_->send_message(Subscribe::kType, encode(consumer_id, std::string(), std::string()));
-    link_->send(ReadPartitions{{{0, 0}}});
-  }
-
-  std::vector<ResultHeader> headers;
-
- private:
-  void on_channel(std::unique_ptr<ChannelReceiver> channel) override {
-    channel_ = std::move(channel);
-    channel_->set_handler(*this);
-  }
-
-  void on_readable() override {
-    while (const ChannelItem* item = channel_->peek()) {
-      if (item->type == ResultHeader::kType) {
-        headers.push_back(decode<ResultHeader>(item->bytes.get_bytes()));
-      }
-      channel_->consume(item->bytes.size());
-    }
-  }
-
-  void on_message(MessageType /*type*/, ByteView /*body*/) override {}
-  void on_link_closed(const LinkError& /*error*/) override {}
-  void on_receiver_closed(bool /*is_link_lost*/) override {}
-
-  std::unique_ptr<Link> link_;
-  std::unique_ptr<ChannelReceiver> channel_;
-};
-
-TEST_F(PiecesKnownIssue, ReaderWithoutOptionalFieldsGetsWholeResults) {
-  MinimalReader reader(peer_, node_.process.get_endpoint(1), kConsumerId);
-  open_route(describe_route(1)).send_result({.is_last = true}, create_lines(400'000));
-  ASSERT_TRUE(wait_until([&] { return !reader.headers.empty() && reader.headers.back().is_last; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reader.headers.size(), 1), "reader.headers.size()");
 }
 
 }  // namespace
