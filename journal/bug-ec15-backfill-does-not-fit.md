@@ -7,9 +7,11 @@ complete copy. `status` reports it, and tenants that are being read continue fro
 replicate again, because each survivor needs 1.5 × 60% = 90%. It also takes the reserve of the other tenants' results
 and of the cursors that free space, which the sink asserts at compile time.
 
-**Why there is no fix.** The second copies exceed the survivors' `log.limit_bytes`. Making room would delete unread
-results or exceed that limit. Accepting less in advance would break the documented 80% of the capacity for a stopped
-consumer, which is 72% of the limit after the loss. The remedies are the node's return, another node, or the sizing rule
+**Why there is no fix.** With two nodes left, each must hold all data, which is 1.5 times what each had. A log is promised 60% of its limit, and a follower
+may have taken 71%, so that is 90 to 106% of the limit. The log itself needs over 10% for the compactor's segments, the segments' unused ends and the entries that free
+space. Making room would delete unread results, or exceed `log.limit_bytes` by up to a quarter on a disk that was sized by it. Accepting at most 45% in advance would break
+the documented 80% of the capacity for a stopped consumer, which is 48%. A higher backfill limit only moves the threshold, and the step from 68% to 77% is the reserve with which
+tenants that are being read continue. The remedies are the node's return, another node, or the sizing rule
 in `docs/replication.md`.
 
 **Test.** `KnownIssue.NearlyFullLogsAreReplicatedAgainAfterOneOfThreeNodesFails`.

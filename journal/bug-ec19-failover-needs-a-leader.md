@@ -9,6 +9,11 @@ majority of some fixed group. Letting the role's own nodes vote would be a secon
 stalls in the same way without its majority. Asking only the new backup is not enough either: with four nodes each side of the cut finds one, and
 with three, a leader that the nodes cannot reach may have made the other choice. Continuing on one copy breaks P1.
 
+No protocol avoids this, even with two holders that agree. Let A and B be the holders, and C the spare. If A and C may continue while B and etcd are silent, then so may
+B and C while A and etcd are, and only C's disk keeps both from happening. The leader must still replace a holder while one node is silent, which may be C. So a leader that hears only
+B and a fourth node D moves the partition there, while A and C, cut off from all three, continue it too. Both pairs acknowledge chunks with equal sequence numbers. The two quorums
+must intersect, and so one of these two failovers has to wait. The one within the budget is kept.
+
 Two single faults used to leave a cluster without a useful leader, and no longer do:
 [a partly cut-off leader](bug-fs2-leader-partitioned-from-holders.md) and [a cut-off standby](bug-no5-cut-off-standby-takes-lead.md).
 

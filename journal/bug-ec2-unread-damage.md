@@ -14,5 +14,5 @@ cover it. The time is at most 20 s plus 4 minutes per GiB of a shard's log.
 
 The loss cannot be missed: the survivor reads every live payload for the new backup. If it restarts first, damage in its last batch passes for
 a torn write, but the leader now [knows the committed index](bug-ec3-old-disks.md). The loss is
-declared, and `cluster recover` keeps every other entry: `KnownIssue.UnscrubbedDamageAndADiskLossLoseNothing`,
-`test_recover_keeps_the_intact_results_and_reports_the_loss`.
+declared, and `cluster recover` keeps every other entry: `CopySafetyTest.UnreadDamageAndADiskLossAreDeclaredAndCostOnlyThatEntry`,
+`test_recover_keeps_the_intact_results_and_reports_the_loss`. `KnownIssue.UnscrubbedDamageAndADiskLossLoseNothing` is expected to fail.

@@ -16,9 +16,17 @@ It also loses partitions within the budget, where a power loss leaves the same t
 `DamagedEntryThatARestartedBackupNeverGotIsNoLoss`.
 
 **Why the rest has no fix.** What remains are the commits since the last heartbeat, and disks that are replaced while the leader stops too.
-Two old disks are byte for byte the disks of a cluster that lost power at that moment. Only
-a third durable record of each commit could tell them apart. That is a third holder, or the controller on the data path,
-which I12 forbids.
+Take two runs that are equal up to a time t:
+
+- In A, both holders lose power at t and restart with their disks.
+- In B, they first commit one more entry, before their next heartbeat. They then lose power, and restart with snapshots from t.
+
+Only the two holders have written or heard of that entry, because a commit must not wait for a controller (I12) and P1 asks for two nodes. So every
+disk, etcd and every other node's memory are equal in A and B, and so is whatever the cluster does next. P1 and P3 demand that A continues by itself. So B
+continues too. A third durable record of each commit would only move the same argument to three old disks.
+
+Whoever has seen the entry does report it later: a running tap fails, a sink that is ahead makes ingress [abort the stream](bug-so3-sink-ahead-of-ingress.md),
+a checkpoint that is ahead of the sink stops it, and a reader's cursor gets a [notice](bug-op6-restore-reuses-cursors.md).
 
 **Tests.** `OldDisksTest`, `PartitionRepairTest.DisksThatEndBelowAReportedCommit…`; open:
 `KnownIssue.TwoOldDisksAreDeclaredALoss`.

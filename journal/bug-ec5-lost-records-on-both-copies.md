@@ -19,7 +19,9 @@ unbounded as before. If that happens on both holders, no remaining byte shows wh
 `cluster recover` merges them without loss: `KnownIssue.CopiesThatLackDifferentSegmentsContinueWithoutARecovery`.
 
 A range of indexes per partition in the next segment was rejected: compaction mixes old entries into every segment, so the two copies' ranges
-would overlap. Repeating each summary, partition record and drop record in another segment would work. It was not built.
+would overlap. Repeating each summary, partition record and drop record in another segment has the same flaw as long as a gap is one range, so gaps would have to
+become sets in the log, the manifests and the reports. It would also double the partition records, which [already fill](bug-rd8-endless-compaction.md) the smallest logs. So a fix is possible, but was not
+built: it changes what every start and restore trusts, for two simultaneous faults after which `cluster recover` loses nothing.
 
 **Cost.** 22 bytes per entry, within its charge, and 20 per batch; segment format 3.
 

@@ -27,6 +27,13 @@ the step that makes the upgrade exact leaves no trace in its log. `cluster recov
 under the old release never gets a checkpoint. That, and a `pipeline apply` that repairs a failing stream, remain inexact and
 reported (`EventOfADeletedResultIsNotRepeated` is expected to fail).
 
+**Why that rest has no fix.** Take two old builds, or two states of a failing plugin, whose results for the chunks after the checkpoint have equal sizes, but only the first
+has written the event e. The new code writes e in a later chunk. It must be suppressed after the first and written after the second. The old code cannot show which it was: it is
+gone after an upgrade, and a stream is repaired exactly because that code no longer runs. Readers are no witnesses either, since they may be gone, and may have dropped the lines.
+So the sink would have to keep at least one bit for each event since the checkpoint. But a result may have any size, even above the log's, and must reach a running consumer, and the checkpoint
+can only follow the whole result. No bounded log can keep those bits, and refusing to delete stops that result for good. Keeping the results only while there is room would leave the
+same issue. It would also hold back the deletion of the tenant's other results in that partition, beyond `sink.retention_s`, for as long as a stream fails.
+
 With the builds of 0.1.0 and 0.2.0, after a stop and after SIGKILL, the refusal left every file of the nodes unchanged, the old release ran again,
 and the second upgrade had each event once.
 
@@ -34,4 +41,5 @@ and the second upgrade had each event once.
 stream with an unmatched stored event has its lines scanned until it ends.
 
 **Test:** `tests/sink/replay_comparison_test.cpp`; `test_open_stream_upgrade.py`, with data that each release wrote;
-`test_refused_upgrade.py`.
+`test_refused_upgrade.py`. Without the comparison, nine of the unit tests and the upgrade from 0.1.0 fail; that from 0.2.0 passes, because its queries keep their chunks.
+Without the refusal, `test_holder_with_a_new_disk_does_not_end_the_wait_for_the_other` fails.

@@ -511,6 +511,18 @@ TEST_F(CopySafetyTest, AcceptedLossCoversDamageThatNoReadHasFound) {
   EXPECT_EQ(list_live_indexes().size(), kEntryCount - 2);
 }
 
+TEST_F(CopySafetyTest, UnreadDamageAndADiskLossAreDeclaredAndCostOnlyThatEntry) {
+  ASSERT_TRUE(cluster_.damage_payload(1, 4));
+  lose_disk(0);
+  cluster_.start_node(0);
+  ASSERT_TRUE(wait_until_lost());
+  model_.partitions[0].live_indexes.erase(4);
+  EXPECT_THAT(cluster_.accept_losses(),
+              ElementsAre(testing::Field(&AcceptedLoss::description, HasSubstr("9 intact and 1 corrupt"))));
+  expect_two_complete_copies();
+  EXPECT_THAT(list_live_indexes(), ElementsAre(1, 2, 3, 5, 6, 7, 8, 9, 10));
+}
+
 TEST_F(SlowBackfillTest, RestoreFetchesAnEntryThatIsDamagedWhileItWaits) {
   impair_node(1);
   write_and_commit({.payload_bytes = 100});
