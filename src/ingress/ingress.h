@@ -160,6 +160,8 @@ class Ingress final : public Role, LogHandler {
                                 std::vector<PartitionId>& partitions);
   /// Null unless this shard has the stream with the `tenant`, `name` and optional `generation` in `arguments`.
   IngressStream* find_requested_stream(const nlohmann::json& arguments);
+  /// The answer to a close or an abort of a generation that has at most a tombstone.
+  nlohmann::json describe_unloaded_generation(const nlohmann::json& arguments) const;
   nlohmann::json close_stream(const nlohmann::json& arguments);
   nlohmann::json abort_stream(const nlohmann::json& arguments);
   nlohmann::json delete_quarantines(const std::string& tenant, const std::string& name);

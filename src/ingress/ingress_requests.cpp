@@ -142,10 +142,24 @@ IngressStream* Ingress::find_requested_stream(const nlohmann::json& arguments) {
   return position == streams_.end() ? nullptr : position->second.get();
 }
 
+nlohmann::json Ingress::describe_unloaded_generation(const nlohmann::json& arguments) const {
+  std::vector<PartitionId> partitions = select_partitions(arguments);
+  for (const nlohmann::json& stream : list_streams(arguments, partitions)) {
+    if (stream["generation"] == arguments.value("generation", kLatestGeneration)) {
+      return {{"is_found", true},
+              {"is_finished", true},
+              {"generation", stream["generation"]},
+              {"discarded_count", 0},
+              {"is_committed", true}};
+    }
+  }
+  return {{"is_found", false}};
+}
+
 nlohmann::json Ingress::close_stream(const nlohmann::json& arguments) {
   IngressStream* const stream = find_requested_stream(arguments);
   if (stream == nullptr) {
-    return {{"is_found", false}};
+    return describe_unloaded_generation(arguments);
   }
   stream->close();
   const StreamLog& log = stream->get_log();
@@ -157,7 +171,7 @@ nlohmann::json Ingress::close_stream(const nlohmann::json& arguments) {
 nlohmann::json Ingress::abort_stream(const nlohmann::json& arguments) {
   IngressStream* const stream = find_requested_stream(arguments);
   if (stream == nullptr) {
-    return {{"is_found", false}};
+    return describe_unloaded_generation(arguments);
   }
   const StreamLog& log = stream->get_log();
   stream->abort();

@@ -79,6 +79,12 @@ def test_request_whose_answer_is_lost_spares_the_next_generation(start_cluster, 
     assert lost_answers
     assert describe_stream(cluster).items() >= {"generation": 1, "state": "open"}.items()
 
+    # A new process does not load the tombstones of earlier generations.
+    cluster.down()
+    cluster.up()
+    cluster.run("stream", "abort", "--generation", 0, "site")
+    assert cluster.run("stream", "abort", "--generation", 2, "site", check=False).returncode == ExitCode.BAD_INPUT
+
 
 def test_commands_do_not_deny_the_streams_of_unavailable_partitions(start_cluster):
     cluster = start_cluster(CONFIG)
