@@ -11,6 +11,9 @@ position looked like that of an ordinary replay.
 **Fix.** It also waits for a stream that has no chunk or checkpoint since the partition's last start from disks. A first attempt stored the verified branch in the stream's record.
 That cost a write per stream and changed the record's size, which shifted the timing of two simulated fault tests; the entries' indexes already tell.
 
+**Still open.** The abort is reported, and `send` exits 11. Its rerun then sends the input after the ingress position again, also the part whose results the
+sink has. That is the known issue of input that is sent again after a restore.
+
 **Cost.** Busy replies after a restart of both holders, until the stream's route attaches.
 
 **Test.** `test_ingress_behind_the_sink_accepts_no_chunk_that_the_sink_would_take_for_a_replay`.

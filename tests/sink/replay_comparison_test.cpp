@@ -43,6 +43,18 @@ class ReplayComparisonTest : public SinkFixture {
     return open_route(open);
   }
 
+  /// The retained result has the queries from 0 to `query_count` - 1, and then its `chunk` event.
+  void expect_numbered_queries(size_t query_count) {
+    std::istringstream lines(read_retained_results().texts["1"]);
+    size_t index = 0;
+    for (std::string line; std::getline(lines, line); ++index) {
+      const auto event = nlohmann::json::parse(line);
+      ASSERT_EQ(event["event_index"], index);
+      ASSERT_TRUE(index == query_count || event["dns"]["rrname"] == std::to_string(index)) << line;
+    }
+    EXPECT_EQ(index, query_count + 1);
+  }
+
   void replay_results(const Results& results, std::string_view extra_members = "") {
     ScriptedRoute& route = open_route_with_revision(0);
     for (uint64_t sequence = 0; sequence < results.size(); ++sequence) {
@@ -82,14 +94,7 @@ TEST_F(ReplayComparisonTest, ResultContinuesAfterItsStoredPieces) {
   ASSERT_TRUE(open_route_with_revision(0).attached->has_partial_result);
 
   replay_results({names});
-  std::istringstream lines(read_retained_results().texts["1"]);
-  size_t index = 0;
-  for (std::string line; std::getline(lines, line); ++index) {
-    const auto event = nlohmann::json::parse(line);
-    ASSERT_EQ(event["event_index"], index);
-    ASSERT_TRUE(index == names.size() || event["dns"]["rrname"] == std::to_string(index)) << line;
-  }
-  EXPECT_EQ(index, names.size() + 1);
+  expect_numbered_queries(names.size());
 }
 
 TEST_F(ReplayComparisonTest, CheckpointReplacesTheStoredPieces) {
@@ -118,14 +123,7 @@ TEST_F(ReplayComparisonTest, CheckpointReplacesTheStoredPieces) {
       remove_last_entry();
     }
   }
-  std::istringstream lines(read_retained_results().texts["1"]);
-  size_t index = 0;
-  for (std::string line; std::getline(lines, line); ++index) {
-    const auto event = nlohmann::json::parse(line);
-    ASSERT_EQ(event["event_index"], index);
-    ASSERT_TRUE(index == names.size() || event["dns"]["rrname"] == std::to_string(index)) << line;
-  }
-  EXPECT_EQ(index, names.size() + 1);
+  expect_numbered_queries(names.size());
 }
 
 TEST_F(ReplayComparisonTest, ResultsOutlastTheirRetentionUntilTheReplayIsExact) {
