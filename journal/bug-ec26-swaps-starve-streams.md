@@ -22,3 +22,10 @@ Limiting the log's queue to two or three writes did not help: 4 and 4 of 8 seeds
 was not tried, because recovery relies on a batch being written only after all earlier ones are durable.
 `KnownIssue.SmallLogsOnSlowDisksKeepTheStallLimit` is expected to fail.
 Since an overdue chunk becomes live traffic, 5 of 20 seeds stay under 10 s, so the test tries several.
+
+In another trace, the accepted backlog alone was 2.25 MB, or 8 s of the log's throughput. Two more attempts limited each stream while the log's delay is over 200 ms:
+
+| Failed attempt | Seeds over 10 s |
+| --- | --- |
+| No chunk while the oldest without a result is older than 0.5, 1 or 2 s | 22, 26 and 28 of 30 |
+| At most 1, 2 or 4 chunks without a result | 0, 1 and 0 of 20, but each with stalls above 9.5 s. It would also limit every stream on a slow disk to that many chunks per round trip, with logs of any size. |
