@@ -9,7 +9,8 @@
 namespace eagerpipe {
 
 uint64_t get_map_time_us(const ClusterMap& map, const EventLoop& loop);
-/// Advances the clock of `map` beyond the times in its version and index offsets. Returns whether it was behind them.
+/// Advances the clock of `map` beyond the times in its version and index offsets, or resets it to the wall time once
+/// that has reached them. Returns whether `map` has changed.
 bool adjust_map_clock(ClusterMap& map, EventLoop& loop);
 
 }  // namespace eagerpipe

@@ -295,6 +295,19 @@ TEST(MapClockTest, AdvancesFromAnIndexOffsetThatIsAheadUntilItIsRightAgain) {
   EXPECT_EQ(get_map_time_us(map, loop), get_map_time_us({}, loop));
 }
 
+TEST(MapClockTest, ClockThatWasBehindLeavesNoTimeInTheFuture) {
+  Simulation simulation(1);
+  EventLoop& loop = simulation.add_process("controller").get_loop();
+  ClusterMap map;
+  map.version = get_map_time_us(map, loop) + 1h / 1us;
+  ASSERT_TRUE(adjust_map_clock(map, loop));
+  map.version = get_map_time_us(map, loop);
+  // This stands for the correction of a clock that was an hour behind.
+  simulation.run_for(1h);
+  EXPECT_TRUE(adjust_map_clock(map, loop));
+  EXPECT_EQ(get_map_time_us(map, loop), get_map_time_us({}, loop));
+}
+
 TEST_F(MapHistoryTest, RecoveryWithoutAnyHolderDoesNotContinueAnOldStore) {
   const std::vector<Bytes> backup = stored_map;
   ASSERT_EQ(create_and_wait("reader"), ExitCode::kSuccess);
