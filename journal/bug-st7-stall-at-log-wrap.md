@@ -45,6 +45,18 @@ Each attempt ran four timings of the slowdown at half size, which stalled for 11
 | Both | 22 to 55 s |
 | A route's first entry goes before the results that wait for the log | 19 to 41 s |
 
-What is left to try is to weigh a move by its stored bytes, or to write backfills and copies to segments of their own.
+Later attempts ran four timings at full size, which stalled for 9 to 40 s without a change. A log counts as costly to move if it is over 40% full.
+
+| Attempt | Stalls |
+| --- | --- |
+| A backfill waits for the target's queued writes while free segments are short; or while 256 kB are queued; or both | 6 to 18 s; 9 to 18 s; 9 to 18 s |
+| A costly log is not impaired for slowness | 9 to 37 s |
+| Balancing moves no copy of a costly log | 6 to 11 s |
+| Both of those | 3 to 5 s |
+| A costly log counts as slow only after 10 s; or 20 s | 3 to 13 s; 3 to 36 s |
+| After 10 s, and balancing moves none of its copies | 3 to 38 s |
+
+So the moves are the cause, but only never moving helps. That was not kept: retention holds a busy sink between 40 and 60%, so a sink with a slow disk would keep its partitions for good.
+What is left to try is to write backfills and copies to segments of their own.
 
 **Tests.** `LogWrapKnownIssue` is expected to fail, and did with 16 of 16 timings. `RetainedSegmentTest`, `LogStoreTest.FullSegmentsAreRetainedAfterTheWritersHaveUsedAllFreeSegments`.
