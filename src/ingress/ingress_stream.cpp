@@ -185,7 +185,9 @@ void IngressStream::abort() {
 bool IngressStream::apply_sink_position(const RouteAttached& attached) {
   is_unverified_ = false;
   const StreamPosition& accepted = log_.get_accepted_position();
-  if (attached.committed_count > accepted.next_sequence && !log_.get_record().is_aborted) {
+  // The sink stores a piece only once its chunk is accepted, and would skip that much of another chunk's result.
+  const uint64_t begun_count = attached.committed_count + (attached.has_partial_result ? 1 : 0);
+  if (begun_count > accepted.next_sequence && !log_.get_record().is_aborted) {
     // A recovery has lost chunks, and with them the input from which the stages' state follows.
     abort();
     return false;

@@ -252,6 +252,39 @@ TEST_F(StreamProgressTest, StreamThatHasLostItsChangeOfVersionIsAbortedAndNotRep
   EXPECT_LT(describe_stream()["result_count"], 200);
 }
 
+TEST_F(StreamProgressTest, StreamIsAbortedIfTheSinkHasPiecesOfAChunkThatIngressHasLost) {
+  StreamPlan& stream = add_stream(3, 1000, 5s);
+  stream.tenant = "other";
+  // Without a consumer, the sink stops within this chunk's result.
+  stream.chunks[1].byte_count = 4'500'000;
+  stream.chunks[2].due_time = 1h;
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(4s);
+  SimulatedNode& primary = get_holder(kIngressRole, 0);
+  SimulatedNode& backup = get_holder(kIngressRole, 1);
+  const auto old_logs = primary.get_disk().logs;
+  const auto describe = [this] {
+    return get_holder(kIngressRole, 0).send_role_request("streams", nlohmann::json::object()).at(0).at(0);
+  };
+  simulation_.run_for(5s);
+  ASSERT_EQ(describe()["accepted_count"], 2);
+  ASSERT_EQ(describe()["result_count"], 1);
+
+  history_->permit_loss(std::string(kIngressRole));
+  history_->permit_abort(0);
+  primary.stop(false);
+  backup.stop(false);
+  primary.get_disk().logs = old_logs;
+  backup.get_disk() = {};
+  primary.start();
+  backup.start();
+  simulation_.run_for(5s);
+  execute_request("recover");
+  simulation_.run_for(5s);
+  EXPECT_EQ(describe()["state"], "closed");
+}
+
 TEST_F(StreamProgressTest, AbortNeedsNoStage) {
   add_stream(3, 1000, 5s);
   start_cluster(nullptr, [this](NodeEnvironment& environment) {
