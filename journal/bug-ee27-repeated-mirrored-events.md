@@ -14,7 +14,16 @@ can send equal datagrams. But a DNS identifier or a ClientHello's random bytes s
 place. Multicast messages and those with the identifier 0 keep an event for each VLAN. The time is 1 s, because a later datagram can be a
 retransmission on another route.
 
-**Cost.** Up to 128 KiB in the snapshot of a busy stream.
+**UA2.** A model tester showed that UDP events then evicted the TCP ones, and that a table with whole seconds evicts at random above 3,000
+events per second. Each protocol has its own table, in milliseconds (`DecodeStage.ManyDatagramsMakeNoMirroredEventRepeat`).
+
+**UA6.** An answer passes the VLANs in reverse order, so it had another flow than its query. A flow that has had a copy now reports its events
+as the original's. Dropping them instead would lose an answer that only one VLAN has (`MirroredAnswerHasTheFlowOfItsQuery`).
+
+**UA7.** Segments that had waited on reused ports moved the tables' time back, which expired entries. That time now ignores steps back of up to
+two minutes (`DelayedPayloadMakesNoMirroredEventRepeat`).
+
+**Cost.** Up to 512 KiB in the snapshot of a busy stream.
 
 **Tests.** `DecodeStage.DropsMirroredEventsOfABusyStreamAndALateCopy`, `MirroredDatagramGivesOneEvent`,
 `DatagramThatMayBeNoCopyHasItsOwnEvent` and `Pipeline.ReportsRequestOfMirroredConnectionOnce`.

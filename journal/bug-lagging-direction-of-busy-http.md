@@ -16,4 +16,7 @@ capture waited. The time is 0.5 s until both directions have had payload; `dumpc
 the pairing by order, although no byte was lost. Dropped responses are now counted, as released requests were, so only their own statuses
 are missing (`PacketLoss.ResponsesThatWaitTooLongCostOnlyTheirOwnStatuses`).
 
+**UA4.** The first trimming shared the eviction's target of 7/8 of the limit, and a model tester showed that it then stopped thousands of flows
+whose state had fitted before. Decoding now stops only if the trimmed state still exceeds the limit. A set of the large flows avoids a scan of all.
+
 **Tests.** `PacketLoss.LaggingDirectionOfABusyConnectionLosesNoStatus` and `MessagesThatWaitForALaggingDirectionStopNoDecoding`.

@@ -19,7 +19,9 @@ Tests: `LateDetection.MarksAFirstByteThatMayBeAKeepAlive`; `KnownIssue.NonzeroKe
 
 **A long lag.** The next connection first waited only 1 s for the other direction, but the clocks of merged captures differ by more. It now
 waits 30 s, as a closed flow does, and so does a SYN that only the peer's old packets contradict. A one-way capture pays for that: its events
-on reused ports can come up to 60 s late. The wait is still 1 s while flows hold 1/8 of the state limit, so that it evicts none.
+on reused ports can come up to 60 s late. The wait is still 1 s while flows hold 1/8 of the state limit, and ends at the flow limit. That was first
+tested only at the waiting flow's next packet, and a model tester showed that finished uploads then evicted other flows (UA5,
+`SegmentsThatWaitOnReusedPortsEvictNoFlow`).
 Tests: `TcpConnection.LongLagOnReusedPorts*` and `LagOfSeconds*`.
 
 The tester's model then showed three more errors with short lags. A lagging copy of a SYN started the next connection; the first copy of a SYN

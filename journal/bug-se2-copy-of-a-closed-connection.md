@@ -11,4 +11,7 @@ retransmissions, as in a sorted capture.
 
 **Rejected.** The number alone. A retry of a refused SYN and a replayed capture have it too, with later timestamps.
 
-**Test.** `TcpConnection.CopyOfAClosedConnectionIsANewOneOnlyIfItIsLater`.
+**UA3.** The first version accepted any earlier time, and a model tester showed that it swallowed a generated connection of an hour before. The
+time must be within 1 s of the flow's. A file that is sent twice in one stream still counts its latest connections as duplicates.
+
+**Tests.** `TcpConnection.CopyOfAClosedConnectionIsANewOneOnlyIfItIsLater` and `EarlierConnectionWithTheSameNumbersIsNoCopy`.

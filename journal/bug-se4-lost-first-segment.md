@@ -9,6 +9,9 @@
 | `EHLO` or `CAPABILITY` | Any gap was taken to start a mail | Not if the next line is a command |
 | The first of two ClientHellos | A ChangeCipherSpec record precedes the second | It is skipped if a hello's type, length and version follow; TLS 1.2 has an encrypted message there |
 
+**UA8.** The first version judged an SMTP line by its first word, and a model tester got a false login from "mail to the team". The arguments
+must fit too.
+
 **Rejected.** Letting SMTP's reply 354 decide. The bytes after a gap wait for 1 s, so the reply to a later DATA precedes them.
 
 **Tests.** `Http2.ResumesAfterALostPreface` and `IsDetectedInAConnectionThatBeganBeforeTheCapture`;

@@ -169,7 +169,7 @@ struct AnalyzerContext {
     const bool is_copy =
         flow.identity.protocol == kTcp
             ? mirror_filter.is_tcp_copy(record, fields, flow.first_sequence_number, flow.event_count, stream_time_ns)
-            : !flow.has_group_address() && mirror_filter.is_udp_copy(record, fields, datagram, stream_time_ns);
+            : !flow.has_group_address() && mirror_filter.filter_udp_event(record, fields, datagram, stream_time_ns);
     if (!is_copy) {
       write_record(output, record, fields);
     }

@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include <absl/container/btree_set.h>
+
 #include "eagerpipe/record_processor.h"
 #include "stages/decode/flow_decoder.h"
 #include "stages/events/settings_reader.h"
@@ -40,9 +42,9 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
         flow.load(reader, version);
       }
     });
-    for (const FlowDecoder& flow : flows_) {
-      flow_count_ += flow.has_flow() ? 1 : 0;
-      buffered_bytes_ += flow.get_buffered_bytes();
+    for (uint32_t index = 0; index < flows_.size(); ++index) {
+      flow_count_ += flows_[index].has_flow() ? 1 : 0;
+      add_buffered_bytes(index);
     }
   }
 
@@ -132,7 +134,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
       AnalyzerContext context{scratch_, output, flow->get_description(), mirror_filter_, last_payload_ns_, time_ns};
       buffered_bytes_ -= flow->get_buffered_bytes();
       operation(*flow, context);
-      buffered_bytes_ += flow->get_buffered_bytes();
+      add_buffered_bytes(flow_index);
     }
   }
 
@@ -186,11 +188,8 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
 
   /// Follows all events of `record`, so that the output does not depend on where a payload was deferred.
   void finish_bytes(const RecordView& record, StageOutput& output) {
-    if (record.type == RecordType::kPayload && buffered_bytes_ > settings_.max_buffered_bytes) {
-      shrink_largest_buffers(&FlowDecoder::trim_queues, output);
-      if (const uint64_t count = shrink_largest_buffers(&FlowDecoder::stop_analyzer, output); count > 0) {
-        write_record(output, AnomalyRecord{last_payload_ns_, count}, to_bytes("decode.buffer_evicted"));
-      }
+    if (record.type == RecordType::kPayload) {
+      enforce_buffer_limit(output);
     }
     if (settings_.forwards_payload) {
       output.write(record.bytes);
@@ -226,15 +225,35 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     write_record(output, record, {reinterpret_cast<const uint8_t*>(&sizes), tail.empty() ? 0 : sizeof sizes});
     if (record.is_final() && find_flow(summary.flow_index) != nullptr) {
       flows_[summary.flow_index] = {};
+      large_flow_indexes_.erase(summary.flow_index);
       if (--flow_count_ == 0) {
         flows_ = decltype(flows_)();
       }
     }
   }
 
-  /// Frees an eighth of the limit at once, so that the scan of all flows is amortized over that much input. Returns
-  /// the number of calls to `shrink`.
-  uint64_t shrink_largest_buffers(void (FlowDecoder::*shrink)(AnalyzerContext&), StageOutput& output) {
+  void add_buffered_bytes(uint32_t flow_index) {
+    const size_t size = flows_[flow_index].get_buffered_bytes();
+    buffered_bytes_ += size;
+    if (size > kMaxWaitingCount * sizeof(HttpMessage)) [[unlikely]] {
+      large_flow_indexes_.insert(flow_index);
+    }
+  }
+
+  /// Trimming a queue costs only statuses, so it comes first.
+  void enforce_buffer_limit(StageOutput& output) {
+    while (buffered_bytes_ > settings_.max_buffered_bytes && !large_flow_indexes_.empty()) {
+      const uint32_t index = *large_flow_indexes_.begin();
+      update_flow(index, last_payload_ns_, output, std::mem_fn(&FlowDecoder::trim_queues));
+      large_flow_indexes_.erase(index);
+    }
+    if (buffered_bytes_ > settings_.max_buffered_bytes) {
+      evict_largest_buffers(output);
+    }
+  }
+
+  /// Frees an eighth of the limit at once, so that the scan of all flows is amortized over that much input.
+  void evict_largest_buffers(StageOutput& output) {
     std::vector<std::pair<size_t, uint32_t>> candidates;
     for (uint32_t index = 0; index < flows_.size(); ++index) {
       if (const size_t size = flows_[index].get_buffered_bytes(); size > 0) {
@@ -243,23 +262,25 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     }
     std::ranges::sort(candidates, std::greater());
     uint64_t count = 0;
-    for (; count < candidates.size() && buffered_bytes_ > settings_.max_buffered_bytes / 8 * 7; ++count) {
-      update_flow(candidates[count].second, last_payload_ns_, output, std::mem_fn(shrink));
+    for (; buffered_bytes_ > settings_.max_buffered_bytes / 8 * 7; ++count) {
+      update_flow(candidates[count].second, last_payload_ns_, output, std::mem_fn(&FlowDecoder::stop_analyzer));
     }
-    return count;
+    write_record(output, AnomalyRecord{last_payload_ns_, count}, to_bytes("decode.buffer_evicted"));
   }
 
   const DecodeSettings& settings_;
   DecodeScratch& scratch_;
   /// Indexed by flow_index.
   std::vector<FlowDecoder> flows_;
+  /// Includes each flow that has a queue to trim.
+  absl::btree_set<uint32_t> large_flow_indexes_;
   MirrorFilter mirror_filter_;
   /// It and its segment's records are in one chunk, so it is no part of a snapshot.
   std::optional<TcpPositionRecord> position_;
   /// The payload that filled the output. Null between chunks.
   std::unique_ptr<DeferredPayload> deferred_;
-  size_t flow_count_ = 0;
-  size_t buffered_bytes_ = 0;
+  uint32_t flow_count_ = 0;
+  uint32_t buffered_bytes_ = 0;
   /// The time of events that a GapRecord causes, since it has none.
   int64_t last_payload_ns_ = 0;
   int64_t first_flow_ns_ = INT64_MAX;

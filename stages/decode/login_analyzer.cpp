@@ -1,9 +1,30 @@
 #include "stages/decode/login_analyzer.h"
 
+#include <absl/strings/ascii.h>
+
 #include "stages/decode/login_detector.h"
 #include "stages/events/text.h"
 
 namespace eagerpipe {
+namespace {
+
+/// Text in a mail can start with a command's name, so the arguments must fit too.
+bool is_smtp_command(std::string_view line) {
+  const std::string_view command = take_word(line);
+  if (is_one_of(command, {"MAIL", "RCPT"})) {
+    return starts_with_ignoring_case(line, "FROM:") || starts_with_ignoring_case(line, "TO:");
+  }
+  const std::string_view argument = take_word(line);
+  if (is_one_of(command, {"AUTH"})) {
+    const bool is_mechanism =
+        is_one_of(argument, {"PLAIN", "LOGIN"}) || std::ranges::none_of(argument, absl::ascii_islower);
+    return is_mechanism && line.find(' ') == std::string_view::npos;
+  }
+  return line.empty() && (argument.empty() ? is_one_of(command, {"DATA", "NOOP", "QUIT", "RSET", "STARTTLS"})
+                                           : is_one_of(command, {"EHLO", "HELO"}));
+}
+
+}  // namespace
 
 bool LoginAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext& context) {
   for (std::string_view input = to_text(payload); !input.empty();) {
@@ -63,13 +84,9 @@ void LoginAnalyzer::process_reply(std::string_view line) {
 bool LoginAnalyzer::skip_message_line(std::string_view line) {
   if (phase_ == Phase::kPossibleMessage || phase_ == Phase::kAfterGap) {
     // The capture may lack the reply. A message starts with a header field, which is no command.
-    const std::string_view word = line.substr(0, line.find(' '));
-    const bool is_command =
-        (is_one_of(word, {"AUTH"}) && std::ranges::count(line, ' ') <= 2) ||
-        is_one_of(word, {"DATA", "EHLO", "HELO", "MAIL", "NOOP", "QUIT", "RCPT", "RSET", "STARTTLS"});
     // The bytes after a gap wait, so the server's replies to later commands precede them.
     const bool is_accepted = phase_ == Phase::kPossibleMessage && std::exchange(is_data_accepted_, false);
-    phase_ = is_accepted || !is_command ? Phase::kMessage : Phase::kCommands;
+    phase_ = is_accepted || !is_smtp_command(line) ? Phase::kMessage : Phase::kCommands;
   }
   const bool is_in_message = phase_ == Phase::kMessage;
   phase_ = is_in_message && line == "." ? Phase::kCommands : phase_;

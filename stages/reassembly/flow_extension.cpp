@@ -1,5 +1,7 @@
 #include "stages/reassembly/flow_extension.h"
 
+#include <cereal/types/optional.hpp>
+
 #include "stages/reassembly/capture_parser.h"
 
 namespace eagerpipe {
@@ -49,7 +51,8 @@ size_t FlowExtension::get_state_bytes() const {
   constexpr size_t kOverheadBytes = 256;
   constexpr size_t kCandidateOverheadBytes = 128;
   size_t size = leading_bytes[0].size() + leading_bytes[1].size() + unacknowledged_bytes[0].size() +
-                unacknowledged_bytes[1].size() + (large_sizes ? sizeof(LargeSizes) : 0);
+                unacknowledged_bytes[1].size() + (large_sizes ? sizeof(LargeSizes) : 0) +
+                (syn_acknowledgment_number ? sizeof(uint32_t) : 0);
   for (const auto* const segments : {&candidates, &early_segments}) {
     for (const CandidateSegment& segment : *segments) {
       size += kCandidateOverheadBytes + segment.bytes.size();
@@ -60,7 +63,7 @@ size_t FlowExtension::get_state_bytes() const {
 
 void FlowExtension::save(ByteWriter& writer) const {
   writer(candidates, early_segments, leading_bytes[0], leading_bytes[1], unacknowledged_bytes[0],
-         unacknowledged_bytes[1], large_sizes.has_value());
+         unacknowledged_bytes[1], syn_acknowledgment_number, large_sizes.has_value());
   if (large_sizes) {
     writer.write(&*large_sizes, sizeof(LargeSizes));
   }
@@ -69,7 +72,7 @@ void FlowExtension::save(ByteWriter& writer) const {
 void FlowExtension::load(ByteReader& reader) {
   bool has_large_sizes = false;
   reader(candidates, early_segments, leading_bytes[0], leading_bytes[1], unacknowledged_bytes[0],
-         unacknowledged_bytes[1], has_large_sizes);
+         unacknowledged_bytes[1], syn_acknowledgment_number, has_large_sizes);
   if (has_large_sizes) {
     reader.read(&large_sizes.emplace(), sizeof(LargeSizes));
   }

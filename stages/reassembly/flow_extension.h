@@ -48,6 +48,8 @@ struct FlowExtension {
   /// The last bytes before a TCP direction's next one, until most of them are acknowledged.
   std::array<Bytes, 2> unacknowledged_bytes;
   std::optional<LargeSizes> large_sizes;
+  /// Of a SYN-ACK, while the capture has no segment of the client.
+  std::optional<uint32_t> syn_acknowledgment_number;
 
   /// A function of the contents alone, because eviction depends on it. 0 if it is empty.
   size_t get_state_bytes() const;

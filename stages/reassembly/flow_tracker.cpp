@@ -47,6 +47,10 @@ bool starts_other_handshake(const Flow& flow, const CandidateSegment& candidate)
   return (packet.tcp_flags & kSyn) != 0 && !answers_own_syn(flow, flow.get_direction(candidate.source_index), packet);
 }
 
+std::pair<int64_t, uint32_t> get_waiting_key(const Flow& flow) {
+  return {flow.extension->early_segments.front().time_ns, flow.index};
+}
+
 uint64_t compute_first_flow_id(const StreamInfo& stream) {
   const Bytes identity = encode(stream);
   return XXH3_64bits(identity.data(), identity.size());
@@ -62,7 +66,13 @@ void FlowTracker::change_flow(Flow& flow, Change change) {
   const size_t own_bytes = flow.get_extension_bytes();
   tcp_.limit_unacknowledged_bytes(extension_bytes_, own_bytes);
   extension_bytes_ -= own_bytes;
+  if (flow.has_early_segments()) [[unlikely]] {
+    waiting_flows_.erase(get_waiting_key(flow));
+  }
   flows_.change_flow(flow, change);
+  if (flow.has_early_segments()) [[unlikely]] {
+    waiting_flows_.emplace(get_waiting_key(flow), &flow);
+  }
   if (const size_t size = flow.get_extension_bytes(); size > 0) {
     extension_bytes_ += size;
   } else {
@@ -98,6 +108,7 @@ void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& or
     flow.last_update_clock_ns = flow.last_packet_clock_ns;
     context_.emit(FlowUpdateRecord{summarize(flow, FlowEndReason::kNone)}, flow.get_record_tail());
   }
+  limit_early_segments();
   while (get_flow_bytes() > context_.get_settings().get_max_flow_bytes()) [[unlikely]] {
     evict_flow();
   }
@@ -193,9 +204,7 @@ bool FlowTracker::add_beside_early_segments(Flow& flow, uint8_t source_index, co
   while (flow.has_early_segments()) {
     std::vector<CandidateSegment>& segments = flow.extension->early_segments;
     const bool is_early = source_index == segments.front().source_index;
-    const bool has_spare_memory = extension_bytes_ < context_.get_settings().max_state_bytes / 8;
-    if (std::abs(time_ns - segments.front().time_ns) >=
-            (has_spare_memory ? kMaxDirectionLagNs : kCaptureReorderingNs) ||
+    if (std::abs(time_ns - segments.front().time_ns) >= kMaxDirectionLagNs ||
         segments.size() >= kMaxEarlySegmentCount ||
         flow.get_extension_bytes() > context_.get_settings().get_max_held_bytes() ||
         (!is_early && answers_next_connection(flow, segments.front(), packet))) {
@@ -227,6 +236,20 @@ void FlowTracker::release_early_segments(Flow& flow) {
   // They belong to yet another connection.
   std::move(next, segments.end(), std::back_inserter(flow.ensure_extension().early_segments));
   flow.last_packet_clock_ns = flow.last_update_clock_ns = last_packet_clock_ns;
+}
+
+void FlowTracker::limit_early_segments() {
+  const ReassemblySettings& settings = context_.get_settings();
+  while (!waiting_flows_.empty()) {
+    const auto [key, flow] = *waiting_flows_.begin();
+    const bool has_waited = std::abs(context_.get_time_ns() - key.first) >= kCaptureReorderingNs;
+    // The next flow must evict none.
+    const bool is_full = get_flow_bytes() + kFlowStateBytes > settings.get_max_flow_bytes();
+    if (!is_full && !(has_waited && extension_bytes_ >= settings.max_state_bytes / 8)) {
+      return;
+    }
+    change_flow(*flow, [this, waiting_flow = flow] { release_early_segments(*waiting_flow); });
+  }
 }
 
 void FlowTracker::restart_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns) {
@@ -450,6 +473,9 @@ void FlowTracker::load(ByteReader& reader, uint8_t version) {
     }
     tcp_.add_restored_flow(*timer.flow);
     extension_bytes_ += timer.flow->get_extension_bytes();
+    if (timer.flow->has_early_segments()) {
+      waiting_flows_.emplace(get_waiting_key(*timer.flow), timer.flow.get());
+    }
   }
   if (version >= 4) {
     reader(timeout_clock_ns_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -76,6 +77,8 @@ class FlowTracker {
                                  const PacketOrigin& origin, int64_t time_ns);
   /// Starts the connection of the early segments.
   void release_early_segments(Flow& flow);
+  /// Releases the oldest early segments while memory is short.
+  void limit_early_segments();
   /// Ends the connection of `flow`, and starts that of `packet` in its place.
   void restart_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns);
   void track_packet(Flow& flow, uint8_t source_index, const DecodedPacket& packet, const PacketOrigin& origin,
@@ -100,6 +103,8 @@ class FlowTracker {
   FlowTable flows_;
   /// A min-heap that owns the flows.
   std::vector<Timer> timers_;
+  /// The flows with early segments, by the first one's time and the flow's index.
+  std::map<std::pair<int64_t, uint32_t>, Flow*> waiting_flows_;
   TcpReassembler tcp_;
   /// With the flows' indexes, these are 0 to timers_.size() + free_indexes_.size() - 1.
   std::vector<uint32_t> free_indexes_;

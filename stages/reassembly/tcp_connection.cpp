@@ -25,12 +25,30 @@ bool has_position(const Flow& flow, Direction direction) {
   return flow.tcp[direction].is_started != 0 || flow.tcp[direction].base_sequence != 0;
 }
 
+std::optional<uint32_t> get_syn_acknowledgment_number(const Flow& flow) {
+  return flow.extension ? flow.extension->syn_acknowledgment_number : std::nullopt;
+}
+
+/// Whether `packet` has the SYN flag and would start its direction, but is not of one handshake with the peer's.
+bool contradicts_handshake(const Flow& flow, Direction direction, const DecodedPacket& packet) {
+  if ((packet.tcp_flags & kSyn) == 0 || flow.tcp[direction].is_started != 0) {
+    return false;
+  }
+  if ((packet.tcp_flags & kAck) != 0) {
+    return (flow.counters.directions[get_opposite(direction)].tcp_flags & kSyn) != 0 &&
+           !answers_own_syn(flow, direction, packet);
+  }
+  const std::optional<uint32_t> number = get_syn_acknowledgment_number(flow);
+  return number && *number - get_data_sequence(packet) > packet.payload.get_size();
+}
+
 /// Whether the SYN `packet` starts a direction that lags in the capture, and that the other one has acknowledged.
 bool is_acknowledged_syn(const Flow& flow, Direction direction, const DecodedPacket& packet) {
   const TcpDirection& tcp = flow.tcp[direction];
   const DirectionCounters& sent = flow.counters.directions[direction];
   if (sent.packet_count == 0) {
-    return has_position(flow, direction) && tcp.base_sequence - get_data_sequence(packet) <= kMaxSequenceDistance;
+    return has_position(flow, direction) && tcp.base_sequence - get_data_sequence(packet) <= kMaxSequenceDistance &&
+           !contradicts_handshake(flow, direction, packet);
   }
   // It is a copy of the first SYN, and the data that the peer has acknowledged is still to come.
   return (sent.tcp_flags & kAck) == 0 && tcp.base_sequence == get_data_sequence(packet) &&
@@ -67,7 +85,8 @@ bool answers_own_syn(const Flow& flow, Direction direction, const DecodedPacket&
 
 bool is_earlier_copy_of_syn(const Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns) {
   return (packet.tcp_flags & flow.counters.directions[direction].tcp_flags & kSyn) != 0 &&
-         flow.tcp[direction].base_sequence == get_data_sequence(packet) && time_ns < flow.counters.end_ns;
+         flow.tcp[direction].base_sequence == get_data_sequence(packet) && time_ns < flow.counters.end_ns &&
+         flow.counters.start_ns - time_ns < kCaptureReorderingNs;
 }
 
 SegmentClass classify_segment(const Flow& flow, Direction direction, const DecodedPacket& packet) {
@@ -98,7 +117,7 @@ SegmentClass classify_segment(const Flow& flow, Direction direction, const Decod
                      : (has_other_start || tcp.is_started == 0) && !answers_own_syn(flow, direction, packet))) {
     return kNewConnection;
   }
-  return has_other_start ? kCandidate : kCurrentConnection;
+  return has_other_start || contradicts_handshake(flow, direction, packet) ? kCandidate : kCurrentConnection;
 }
 
 CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candidate, Direction direction,
@@ -122,6 +141,12 @@ CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candi
   }
   const uint32_t number = is_reply ? packet.acknowledgment_number : packet.sequence_number;
   const int64_t distance = static_cast<int32_t>(number - get_data_sequence(held));
+  // A client that continues after its own SYN has taken the SYN-ACK, whatever that acknowledges.
+  if (is_reply && std::abs(distance) <= 1 && (held.tcp_flags & kAck) != 0 &&
+      contradicts_handshake(flow, held_direction, held) &&
+      get_deviation(flow, direction, packet.sequence_number) <= 1) {
+    return kRejected;
+  }
   const int64_t deviation = get_deviation(flow, held_direction, number);
   const bool is_syn = (held.tcp_flags & kSyn) != 0;
   if (is_syn && distance >= (is_reply ? 0 : -1) && std::cmp_less_equal(distance, held.payload.get_size()) &&
@@ -187,6 +212,9 @@ bool choose_start(Flow& flow, Direction direction, const DecodedPacket& packet) 
   if (tcp.is_started != 0 && (has_seen_syn || !is_better_start)) {
     return !has_no_data;
   }
+  if (flow.extension && flow.tcp[get_opposite(direction)].is_started != 0) {
+    flow.extension->syn_acknowledgment_number.reset();
+  }
   if (tcp.is_started == 0 || is_far) {
     tcp.is_confirmed = !is_far && has_position(flow, direction) ? 1 : 0;
     tcp.has_fin = 0;
@@ -216,8 +244,17 @@ void record_reset(Flow& flow, Direction direction, const DecodedPacket& packet) 
 bool record_acknowledgment(Flow& flow, Direction sender, const DecodedPacket& packet) {
   const Direction direction = get_opposite(sender);
   TcpDirection& tcp = flow.tcp[direction];
+  // A lagging client's earlier connection has the numbers before those that the SYN-ACK acknowledges.
+  if (const std::optional<uint32_t> number = get_syn_acknowledgment_number(flow);
+      number && flow.tcp[sender].is_started == 0 && *number - packet.sequence_number - 2 < kMaxSequenceDistance)
+      [[unlikely]] {
+    return false;
+  }
   if (tcp.is_started == 0) [[unlikely]] {
     tcp.base_sequence = packet.acknowledgment_number;
+    if ((packet.tcp_flags & kSyn) != 0) {
+      flow.ensure_extension().syn_acknowledgment_number = packet.acknowledgment_number;
+    }
     return true;
   }
   const int64_t distance = get_unwrapped_distance(flow, direction, packet.acknowledgment_number);

@@ -32,7 +32,7 @@ enum class SegmentClass : uint8_t {
 
 SegmentClass classify_segment(const Flow& flow, Direction direction, const DecodedPacket& packet);
 
-/// Whether `packet` is the SYN of `flow` again, from before the flow's last packet. A capture of several interfaces has
+/// Whether `packet` is the SYN of `flow` again, with a time within the flow's. A capture of several interfaces has
 /// their packets in batches, so that copy can follow the close.
 bool is_earlier_copy_of_syn(const Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns);
 

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "tests/decode/conversation.h"
+#include "tests/decode/http_messages.h"
 
 namespace eagerpipe {
 namespace {
@@ -193,6 +194,67 @@ TEST(DecodeStage, DatagramThatMayBeNoCopyHasItsOwnEvent) {
   EXPECT_EQ(count_datagram_events(identity, {{10, query_without_id}, {20, query_without_id}}), 2U);
   EXPECT_EQ(count_datagram_events(make_identity(kUdp, 5355, "10.0.0.1", "224.0.0.252"), {{10, query}, {20, query}}),
             2U);
+}
+
+TEST(DecodeStage, ManyDatagramsMakeNoMirroredEventRepeat) {
+  RecordScript script;
+  const auto add_flow = [&](uint8_t protocol, uint16_t port, uint16_t vlan_id, const std::string& payload) {
+    FlowIdentity identity = make_identity(protocol, port);
+    identity.vlan_ids[0] = vlan_id;
+    const uint32_t flow = script.start_flow(identity);
+    script.add_payload(flow, kToServer, payload);
+    script.end_flow(flow);
+  };
+  // The copy of each query follows 20 other ones, and that of the ClientHello follows all.
+  constexpr int kQueryCount = 4500;
+  const std::string hello = make_tls_record(make_client_hello("a.test"));
+  add_flow(kTcp, 443, 10, hello);
+  for (int index = 0; index < kQueryCount; ++index) {
+    add_flow(kUdp, 53, 10, make_dns_query(std::to_string(index) + ".test"));
+    add_flow(kUdp, 53, 20, make_dns_query(std::to_string(std::max(index - 20, 0)) + ".test"));
+    script.advance_time(0.0001);
+  }
+  add_flow(kTcp, 443, 20, hello);
+  const Events events = AnalysisPipeline().run(script);
+  EXPECT_EQ(select_events(events, "tls").size(), 1U);
+  EXPECT_EQ(select_events(events, "dns").size(), kQueryCount);
+}
+
+TEST(DecodeStage, MirroredAnswerHasTheFlowOfItsQuery) {
+  RecordScript script;
+  FlowIdentity identity = make_identity(kUdp, 53);
+  identity.vlan_ids[0] = 10;
+  const uint32_t client_flow = script.start_flow(identity);
+  identity.vlan_ids[0] = 20;
+  const uint32_t server_flow = script.start_flow(identity);
+  for (const std::string name : {"a.test", "b.test"}) {
+    script.add_payload(client_flow, kToServer, make_dns_query(name));
+    script.add_payload(server_flow, kToServer, make_dns_query(name));
+    script.advance_time(3);
+    script.add_payload(server_flow, kToClient, make_dns_answer(name, {}));
+    script.add_payload(client_flow, kToClient, make_dns_answer(name, {}));
+  }
+  const Events events = AnalysisPipeline().run(script);
+  EXPECT_EQ(collect_values(events, "dns", "/vlan/0"), "[10, 10, 10, 10]"_json);
+  EXPECT_EQ(collect_values(events, "dns", "/flow_id"), "[1000, 1000, 1000, 1000]"_json);
+}
+
+// `reassembly` releases the segments that have waited on reused ports with their own times.
+TEST(DecodeStage, DelayedPayloadMakesNoMirroredEventRepeat) {
+  RecordScript script;
+  for (const uint16_t vlan_id : {10, 20}) {
+    FlowIdentity identity = make_identity(kTcp, 80);
+    identity.vlan_ids[0] = vlan_id;
+    const uint32_t flow = script.start_flow(identity);
+    script.add_payload(flow, kToServer, make_request("GET /"));
+    if (vlan_id == 10) {
+      script.advance_time(30);
+      script.add_payload(script.start_flow(make_identity(kUdp, 9)), kToServer, "other traffic");
+      script.advance_time(-30);
+    }
+    script.end_flow(flow);
+  }
+  EXPECT_EQ(select_events(AnalysisPipeline().run(script), "http").size(), 1U);
 }
 
 }  // namespace

@@ -307,6 +307,9 @@ TEST(LateDetection, FindsALoginAfterAGapOnlyIfACommandFollowsTheGap) {
   EXPECT_EQ(count_logins("220 ESMTP\r\n", "AUTH PLAIN AGEAYg==\r\n"), 1U);
   EXPECT_EQ(count_logins("220 ESMTP\r\n354 For a later DATA\r\n", "AUTH LOGIN\r\n"), 1U);
   EXPECT_EQ(count_logins("220 ESMTP\r\n", "Subject: a\r\n\r\nAUTH LOGIN\r\n"), 0U);
+  for (const std::string line : {"mail to the team", "quit now", "auth failed again", "helo to all"}) {
+    EXPECT_EQ(count_logins("220 ESMTP\r\n", line + "\r\npass it on\r\n"), 0U) << line;
+  }
   EXPECT_EQ(count_logins("* OK Ready\r\n", "b LOGIN a b\r\n"), 1U);
   EXPECT_EQ(count_logins("* OK Ready\r\n", "Subject: a\r\n\r\nb LOGIN a b\r\n"), 0U);
 }

@@ -439,8 +439,9 @@ TEST(PacketLoss, ResponsesThatWaitTooLongCostOnlyTheirOwnStatuses) {
 TEST(PacketLoss, MessagesThatWaitForALaggingDirectionStopNoDecoding) {
   const auto reassembly = create_reassembly_stage("{}");
   for (const bool is_http2 : {false, true}) {
+    // The queues of 256 messages take over 7/8 of each limit.
     const auto decode =
-        create_decode_stage(nlohmann::json{{"max_buffered_bytes", is_http2 ? 400'000 : 200'000}}.dump());
+        create_decode_stage(nlohmann::json{{"max_buffered_bytes", is_http2 ? 270'000 : 135'000}}.dump());
     for (const Direction direction : {kToServer, kToClient}) {
       const auto chunks = make_chunks(encode_pcap(make_lagging_exchanges(is_http2, direction)), 10'000);
       const Events events = classify_records(check_stage(*decode, StageDriver(*reassembly).run_chunks(chunks)));

@@ -560,5 +560,76 @@ TEST(TcpConnection, CopyOfAClosedConnectionIsANewOneOnlyIfItIsLater) {
   }
 }
 
+TEST(TcpConnection, IncompleteHandshakeJoinsNoDirectionsOfDifferentConnections) {
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937_64 random(seed);
+    const uint32_t step = random() % 2 == 0 ? 750'000 : 0x21000000;
+    const uint32_t incomplete_index = random() % 3;
+    const uint64_t defect = random() % 3;
+    std::vector<std::string> frames;
+    for (uint32_t index = 0; index < 6; ++index) {
+      const std::string name = std::to_string(index);
+      Connection connection(1000 + index * step, 9000 + index * step);
+      connection.send_segment(kToServer, name, kPsh | kAck)
+          .send_segment(kToClient, name, kPsh | kAck)
+          .close_connection();
+      if (index == incomplete_index && defect == 2) {
+        connection.frames.resize(1);
+      } else if (index == incomplete_index) {
+        connection.frames.erase(connection.frames.begin() + static_cast<ptrdiff_t>(defect));
+      }
+      frames.insert(frames.end(), connection.frames.begin(), connection.frames.end());
+    }
+    const auto direction = static_cast<Direction>(random() % 2);
+    const size_t lag_count = random() % 30;
+    const auto report = reassemble_frames(delay_direction(frames, direction, lag_count));
+    SCOPED_TRACE(::testing::Message() << "seed " << seed << ", step " << step << ", index " << incomplete_index
+                                      << ", defect " << defect << ", direction " << int{direction} << ", lag "
+                                      << lag_count << ": " << ::testing::PrintToString(describe_flows(report)));
+    for (const ReportedFlow& flow : report.flows) {
+      const auto& [request, response] = flow.payloads;
+      ASSERT_TRUE(request.empty() || response.empty() || request.front() == response.front());
+    }
+    // If the lag spans a whole connection, the directions can be flows of their own.
+    if (lag_count < 6) {
+      ASSERT_EQ(describe_flows(report).back(), "5|5|0");
+    }
+  }
+}
+
+TEST(TcpConnection, SynAckWithAWrongAcknowledgmentSplitsNoConnectionThatContinues) {
+  std::vector<std::string> frames = Connection().exchange_messages().frames;
+  frames[1] = make_tcp_frame(kToClient, kSyn | kAck, 9000, "", 0);
+  EXPECT_THAT(describe_flows(reassemble_frames(frames)), ElementsAre("ask|reply|0"));
+}
+
+TEST(TcpConnection, EarlierConnectionWithTheSameNumbersIsNoCopy) {
+  PcapBuilder pcap;
+  for (const std::string payload : {"later", "earlier"}) {
+    const Connection connection = Connection().send_segment(kToServer, payload).close_connection();
+    for (const std::string& frame : connection.frames) {
+      pcap.add(frame);
+    }
+    pcap.advance(-2);
+  }
+  EXPECT_THAT(describe_flows(reassemble(pcap.bytes)), ElementsAre("later||0", "earlier||0"));
+}
+
+TEST(TcpConnection, SegmentsThatWaitOnReusedPortsEvictNoFlow) {
+  PcapBuilder pcap;
+  for (uint16_t port = 40000; port < 40100; ++port) {
+    const auto add_segment = [&](uint8_t flags, uint32_t number, const std::string& payload) {
+      pcap.add(make_frame(make_ipv4(kTcp, make_tcp(port, 80, flags, number, 1, payload))));
+    };
+    add_segment(kSyn, 1000, "");
+    add_segment(kRst, 1001, "");
+    add_segment(kSyn, 0x50000000, "");
+    add_segment(kPsh | kAck, 0x50000001, std::string(12'000, 'x'));
+  }
+  const auto report = reassemble(pcap.bytes, R"({"max_state_bytes": 1048576})");
+  EXPECT_EQ(report.flows.size(), 200);
+  EXPECT_THAT(report.anomaly_counts, IsEmpty());
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

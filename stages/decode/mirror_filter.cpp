@@ -1,0 +1,125 @@
+#include "stages/decode/mirror_filter.h"
+
+#include <algorithm>
+
+#include <cereal/types/memory.hpp>
+#include <xxhash.h>
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kMaxEntryCount = 4096;
+constexpr uint32_t kMaxTcpDelayMs = 10'000;
+/// A later datagram can be a retransmission that took another route.
+constexpr uint32_t kMaxUdpDelayMs = 1000;
+/// Longer than a resolver waits for an answer.
+constexpr uint32_t kOriginLifetimeMs = 30'000;
+/// `reassembly` can delay a payload by half as long. A larger step back is one of the capture's clock.
+constexpr uint64_t kMaxPayloadDelayNs = 120'000'000'000;
+
+/// `message_id` is equal only for the copies of one message.
+uint64_t compute_fingerprint(const FlowIdentity& flow, ByteView fields, uint64_t message_id) {
+  const FlowIdentity connection{.flow_id = message_id,
+                                .client_address = flow.client_address,
+                                .server_address = flow.server_address,
+                                .client_port = flow.client_port,
+                                .server_port = flow.server_port};
+  return XXH3_64bits_withSeed(fields.data(), fields.size(), XXH3_64bits(&connection, sizeof connection));
+}
+
+uint64_t get_network(const FlowIdentity& flow) {
+  return uint64_t{flow.tunnel_id} << 32 | std::bit_cast<uint32_t>(flow.vlan_ids);
+}
+
+template <class Entry>
+bool are_copies(const Entry& left, const Entry& right, uint32_t max_delay_ms) {
+  return left.network != right.network &&
+         std::max(left.time_ns, right.time_ns) - std::min(left.time_ns, right.time_ns) <
+             max_delay_ms * uint64_t{1'000'000};
+}
+
+/// An entry lasts a second longer than `max_delay_ms`, because the table's time is not the event's.
+template <class Value>
+void add_entry(ExpiringTable<Value>& table, uint64_t key, const Value& value, uint32_t time_ms, uint32_t max_delay_ms) {
+  table.find_or_insert(key, time_ms, 0) = {time_ms, max_delay_ms + 1000, value};
+  table.enforce_limits(time_ms, kMaxEntryCount);
+}
+
+}  // namespace
+
+bool MirrorFilter::is_tcp_copy(const EventRecord& event, ByteView fields, uint32_t first_sequence_number,
+                               uint32_t event_index, int64_t stream_time_ns) {
+  State& state = update_state(stream_time_ns);
+  const uint64_t fingerprint =
+      compute_fingerprint(event.identity, fields, uint64_t{first_sequence_number} << 32 | event_index);
+  const Entry entry{get_network(event.identity), static_cast<uint64_t>(event.time_ns)};
+  const Entry* const other = state.tcp_events.find(fingerprint, state.get_time_ms());
+  if (other != nullptr && are_copies(*other, entry, kMaxTcpDelayMs)) {
+    return true;
+  }
+  add_entry(state.tcp_events, fingerprint, entry, state.get_time_ms(), kMaxTcpDelayMs);
+  return false;
+}
+
+bool MirrorFilter::filter_udp_event(EventRecord& event, ByteView fields, ByteView datagram, int64_t stream_time_ns) {
+  // A DNS identifier or the random bytes of a ClientHello make a datagram unique. Two networks can each have an equal
+  // DNS message with the identifier 0.
+  if (datagram.size() < 2 || (datagram[0] | datagram[1]) == 0) {
+    return false;
+  }
+  State& state = update_state(stream_time_ns);
+  const uint32_t time_ms = state.get_time_ms();
+  FlowIdentity& flow = event.identity;
+  const uint64_t fingerprint = compute_fingerprint(flow, fields, XXH3_64bits(datagram.data(), datagram.size()));
+  const Entry entry{get_network(flow), static_cast<uint64_t>(event.time_ns)};
+  const UdpEntry* const other = state.udp_events.find(fingerprint, time_ms);
+  if (other != nullptr && are_copies(other->entry, entry, kMaxUdpDelayMs)) {
+    add_entry(state.origins, flow.flow_id, other->origin, time_ms, kOriginLifetimeMs);
+    return true;
+  }
+  if (const Origin* const origin = state.origins.find(flow.flow_id, time_ms)) {
+    flow.flow_id = origin->flow_id;
+    flow.vlan_ids = origin->vlan_ids;
+    flow.tunnel_id = origin->tunnel_id;
+    flow.tunnel_type = origin->tunnel_type;
+  }
+  add_entry(state.udp_events, fingerprint, {entry, {flow.flow_id, flow.vlan_ids, flow.tunnel_id, flow.tunnel_type}},
+            time_ms, kMaxUdpDelayMs);
+  return false;
+}
+
+size_t MirrorFilter::get_state_bytes() const {
+  return state_ ? sizeof(State) + state_->tcp_events.get_state_bytes() + state_->udp_events.get_state_bytes() +
+                      state_->origins.get_state_bytes()
+                : 0;
+}
+
+void MirrorFilter::save_state(ByteWriter& writer) const {
+  writer(state_);
+}
+
+void MirrorFilter::load_state(ByteReader& reader, uint8_t version, int64_t stream_time_ns) {
+  if (version >= 5) {
+    reader(state_);
+    return;
+  }
+  uint32_t entry_count = 0;
+  for (reader(entry_count); entry_count > 0; --entry_count) {
+    uint64_t fingerprint = 0;
+    Entry entry;
+    reader(fingerprint, entry.network, entry.time_ns);
+    State& state = update_state(stream_time_ns);
+    add_entry(state.tcp_events, fingerprint, entry, state.get_time_ms(), kMaxTcpDelayMs);
+  }
+}
+
+MirrorFilter::State& MirrorFilter::update_state(int64_t stream_time_ns) {
+  if (!state_) {
+    state_ = std::make_unique<State>();
+  }
+  const uint64_t delay_ns = static_cast<uint64_t>(state_->time_ns) - static_cast<uint64_t>(stream_time_ns);
+  state_->time_ns = delay_ns > kMaxPayloadDelayNs ? stream_time_ns : state_->time_ns;
+  return *state_;
+}
+
+}  // namespace eagerpipe
