@@ -13,4 +13,4 @@ trip, so distance counted as a queue that no waiting shortens.
 
 **Test.** `StallTest.StreamsCatchUpAlthoughTheSinksAreFarApart`.
 
-**Limit.** If the round trip between sinks rises while their link is busy, its shortest one stays, and streams keep about three quarters of their rate.
+A round trip that rises while the link is busy is [RC3](bug-rc3-risen-round-trip-pauses-excess.md).

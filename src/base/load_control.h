@@ -18,6 +18,8 @@ struct LoadControl {
   Duration target_delay = 20ms;
   /// A shorter delay in the network is never congestion. It is a mean, and the slowest frames wait four times as long.
   Duration min_network_delay = 5ms;
+  /// The windows of one link cause a shorter network delay, so a longer one shows that many links fill a port.
+  Duration full_port_delay = 10ms;
   /// The time constant of served rates and capacities.
   Duration averaging_time = 600ms;
   /// The same for changes of a compute capacity that may be noise.

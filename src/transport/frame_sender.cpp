@@ -23,7 +23,7 @@ bool FrameSender::send_frames(FrameHeader& status) {
   if (resend_frames(control_window_, status)) {
     send_control_frames(status);
     // A data frame depends on every control record before it, such as the one that opens its channel.
-    if (resend_frames(data_window_, status) && control_.empty()) {
+    if (resend_frames(data_window_, status) && control_.empty() && !base_round_trip_.is_drain_due()) {
       send_data_frames(status);
     }
   }
@@ -71,9 +71,7 @@ void FrameSender::send_data_frames(FrameHeader& status) {
   is_path_limited_ = false;
   for (size_t failure_count = 0; failure_count < (is_static ? paths_.size() : 1);) {
     // No scheduler orders the links at a port, so its queue delays the live frames of all of them.
-    channels_.set_excess_paused(excess_frame_count_ > 0 &&
-                                std::min(network_delay_, last_network_delay_) - lasting_delay_.get() >
-                                    kLoadControl.max_excess_queue_delay);
+    channels_.set_excess_paused(excess_frame_count_ > 0 && network_delay_ > kLoadControl.max_excess_queue_delay);
     const std::optional<uint64_t> key = channels_.find_next_key();
     if (!key || is_out_of_credit()) {
       return;
@@ -221,16 +219,15 @@ void FrameSender::record_deliveries(const Deliveries& deliveries, TimePoint answ
     }
     const Duration round_trip = answer_time - delivery.send_time;
     if (request_count <= 1) {
-      record_round_trip(round_trip, false);
+      base_round_trip_.record_sample(round_trip, now);
       const double rate = static_cast<double>(delivery.body_bytes) / to_seconds(round_trip);
       context_.max_frame_rate = std::max(context_.max_frame_rate, rate);
       frame_bytes_ += (static_cast<double>(delivery.body_bytes) - frame_bytes_) / 8;
       frame_round_trip_ += (round_trip - frame_round_trip_) / 8;
     }
     estimator.record_delivery(now, delivery.queued_bytes, round_trip - get_base_round_trip());
-    last_network_delay_ = round_trip - get_base_round_trip();
-    lasting_delay_.record_sample(last_network_delay_, now);
-    network_delay_ += (last_network_delay_ - network_delay_) / 8;
+    network_delay_ += (round_trip - get_base_round_trip() - network_delay_) / 8;
+    channels_.set_congested(network_delay_ > kLoadControl.full_port_delay);
     const Duration delay =
         std::max<Duration>((delivery.is_urgent ? now : answer_time - batch_interval_) - delivery.queue_time, 0s);
     queue_delay_ += (delay - queue_delay_) / 8;
@@ -238,14 +235,6 @@ void FrameSender::record_deliveries(const Deliveries& deliveries, TimePoint answ
     if (delivery.has_live_items) {
       context_.recovery_pacer.record_live_delay(delay - get_base_round_trip());
     }
-  }
-}
-
-void FrameSender::record_round_trip(Duration round_trip, bool was_link_idle) {
-  if (!base_round_trip_ || round_trip < *base_round_trip_) {
-    base_round_trip_ = round_trip;
-  } else if (was_link_idle) {
-    *base_round_trip_ += std::min(round_trip - *base_round_trip_, *base_round_trip_) / 4;
   }
 }
 

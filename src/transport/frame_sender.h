@@ -2,11 +2,11 @@
 
 #include <span>
 
+#include "transport/base_round_trip.h"
 #include "transport/control_queue.h"
 #include "transport/outbound_channels.h"
 #include "transport/outgoing_frame.h"
 #include "transport/path_selector.h"
-#include "transport/period_minimum.h"
 
 namespace eagerpipe::transport {
 
@@ -51,11 +51,12 @@ class FrameSender {
   void tick(Duration elapsed);
   void clear();
 
-  /// Only a sample of an idle link can raise the base round trip.
-  void record_round_trip(Duration round_trip, bool was_link_idle);
+  BaseRoundTrip& get_round_trip_estimator() { return base_round_trip_; }
+  /// The data frames have paused for a measurement of the base round trip, and none is in flight.
+  bool is_drained() const { return base_round_trip_.is_drain_due() && data_window_.frames.empty(); }
   /// The round trip without queues. It is common to the paths, because a path that opens under load never sees its own.
-  Duration get_base_round_trip() const { return base_round_trip_.value_or(Duration::zero()); }
-  bool has_round_trip() const { return base_round_trip_.has_value(); }
+  Duration get_base_round_trip() const { return base_round_trip_.get().value_or(Duration::zero()); }
+  bool has_round_trip() const { return base_round_trip_.get().has_value(); }
   /// The wait for a batch does not count as queue delay.
   void set_batch_interval(Duration interval) { batch_interval_ = interval; }
   void record_peer_path(Path& path) { selector_.record_peer_path(path); }
@@ -134,18 +135,14 @@ class FrameSender {
   bool has_delay_sample_ = false;
   Duration batch_interval_{};
   Duration queue_delay_{};
-  /// An average, and its latest sample.
   Duration network_delay_{};
-  Duration last_network_delay_{};
-  /// The part of it that no pause of excess traffic removes, as after a change of the network's route.
-  PeriodMinimum lasting_delay_;
   /// The unacknowledged frames that have excess items.
   size_t excess_frame_count_ = 0;
   uint64_t acknowledged_bytes_ = 0;
   /// Averages over recent frames. The initial time keeps one mistimed first frame from showing a high rate.
   double frame_bytes_ = 0;
   Duration frame_round_trip_ = 1ms;
-  std::optional<Duration> base_round_trip_;
+  BaseRoundTrip base_round_trip_;
 };
 
 }  // namespace eagerpipe::transport

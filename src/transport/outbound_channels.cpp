@@ -20,6 +20,8 @@ constexpr size_t kMaxCopiedItemBytes = kMaxChannelMessageBytes;
 constexpr size_t kWakeBytes = 16U << 10;
 /// Less room than this counts as none, so that a producer does not send its data in tiny pieces.
 constexpr size_t kMinRoomBytes = 4U << 10;
+/// The receiver reports each eighth of a window, so a channel needs at least two of them.
+constexpr uint64_t kExcessWindowDivisor = 4;
 constexpr size_t kItemChargeBytes = sizeof(RecordHeader) + kRecordChargeBytes;
 
 size_t compute_room(size_t limit_bytes, size_t used_bytes) {
@@ -259,7 +261,13 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     set_granted_bytes(get_share().is_excess ? std::min(bytes, get_queue_room_bytes()) : 0);
   }
 
-  uint64_t get_window_bytes() const { return owner_->stream_window_bytes_ * window_factor_; }
+  uint64_t get_window_bytes() const {
+    const uint64_t bytes = owner_->stream_window_bytes_ * window_factor_;
+    // Excess data that only waits at the receiver would take a congested port from the live traffic of other links.
+    return get_share().is_excess && owner_->is_congested_
+               ? std::max<uint64_t>(bytes / kExcessWindowDivisor, kMinStreamWindowBytes)
+               : bytes;
+  }
 
   uint64_t get_window_end() const { return consumed_charge_ + get_window_bytes(); }
 

@@ -42,6 +42,8 @@ class OutboundChannels {
 
   /// While paused, excess channels get only their minimum share of the frames that live ones need.
   void set_excess_paused(bool is_paused) { is_excess_paused_ = is_paused; }
+  /// While a port of the link has a queue, excess channels use only a part of their stream windows.
+  void set_congested(bool is_congested) { is_congested_ = is_congested; }
   /// The key of the channel whose turn it is, if any may send.
   std::optional<uint64_t> find_next_key();
   /// Takes items for a frame within both limits, from the channels that `filter` accepts. The frame may be empty.
@@ -123,6 +125,7 @@ class OutboundChannels {
   DrainMeter drain_meter_;
   bool is_building_frame_ = false;
   bool is_excess_paused_ = false;
+  bool is_congested_ = false;
   /// A channel was not writable since the last frame.
   bool has_waiting_producer_ = false;
   /// The last frame has left records, or items that have stream credit.

@@ -102,6 +102,8 @@ struct Path {
   uint8_t due_flags = 0;
   /// When the unanswered ping was sent.
   std::optional<TimePoint> ping_time;
+  /// No data frame of the link was in flight then.
+  bool is_ping_after_drain = false;
   /// Since the last tick, an answer arrived or the first became due.
   bool has_progress = false;
   /// How long an answer has been due without progress.

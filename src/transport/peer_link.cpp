@@ -439,6 +439,9 @@ void PeerLink::flush() {
   if (account_ != nullptr && control_charge_.get_amount() > 0 && account_->has_excess_control_frames()) {
     return abort({.message = account_->report_limit(Resource::kControlFrames)});
   }
+  if (sender_.is_drained()) {
+    ping_drained_link();
+  }
   send_status_frames(status);
   for (Path& path : paths_) {
     if (path.connection) {

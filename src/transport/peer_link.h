@@ -93,6 +93,7 @@ class PeerLink final : private ConnectionHandler {
   void establish_path(Path& path);
   void close_path(Path& path);
   void ping(Path& path);
+  void ping_drained_link();
   void receive_ping_flags(Path& path, uint8_t flags);
   void tick_paths(Duration elapsed);
   void tick_path(Path& path, Duration elapsed);

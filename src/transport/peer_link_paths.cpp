@@ -219,6 +219,13 @@ void PeerLink::ping(Path& path) {
   }
 }
 
+void PeerLink::ping_drained_link() {
+  if (Path* path = sender_.select_control_path(); path != nullptr && !path->ping_time) {
+    ping(*path);
+    path->is_ping_after_drain = true;
+  }
+}
+
 void PeerLink::receive_ping_flags(Path& path, uint8_t flags) {
   if ((flags & kPing) != 0) {
     path.due_flags |= kPong;
@@ -230,7 +237,14 @@ void PeerLink::receive_ping_flags(Path& path, uint8_t flags) {
   }
   if ((flags & kPong) != 0 && path.ping_time) {
     const Duration round_trip = context_.loop.get_time() - *std::exchange(path.ping_time, std::nullopt);
-    sender_.record_round_trip(round_trip, context_.loop.get_time() - last_receive_time_ > round_trip + kStallTimeout);
+    BaseRoundTrip& estimator = sender_.get_round_trip_estimator();
+    if (std::exchange(path.is_ping_after_drain, false)) {
+      estimator.record_drained_sample(round_trip);
+    } else if (context_.loop.get_time() - last_receive_time_ > round_trip + kStallTimeout) {
+      estimator.record_idle_sample(round_trip);
+    } else {
+      estimator.record_sample(round_trip, context_.loop.get_time());
+    }
     path.has_progress = true;
     if (path.state == Path::State::kStalled) {
       path.state = Path::State::kHealthy;

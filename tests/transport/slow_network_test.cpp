@@ -191,6 +191,53 @@ TEST_F(SlowNetworkTest, ExcessTrafficContinuesAfterTheRoundTripHasRisen) {
   EXPECT_GT(measure_rate_mbit_s(true), 0.8 * live_rate_mbit_s);
 }
 
+TEST_F(SlowNetworkTest, RoundTripThatRisesUnderLoadGivesTheRateOfANewLink) {
+  const auto measure_rate_mbit_s = [&](Duration initial_delay, Duration delay) {
+    TestNode& receiver = add_client(100, initial_delay);
+    add_node({.port_count = 1}).connect(receiver).open(0, kEndless);
+    simulation.run_for(2s);
+    simulation.get_fabric().set_port(receiver.name, 0, {.rate_mbit_s = 100, .delay = delay});
+    simulation.run_for(8s);
+    return measure_mbit_s(simulation, 3s, [&] { return receiver.received_bytes; });
+  };
+  for (const Duration delay : {7ms, 20ms, 70ms}) {
+    EXPECT_GT(measure_rate_mbit_s(1ms, delay), 0.9 * measure_rate_mbit_s(delay, delay)) << delay / 1ms << " ms";
+  }
+}
+
+TEST_F(SlowNetworkTest, ConstantQueueAtAPortIsNotTakenForDistance) {
+  TestNode& receiver = add_client(20);
+  std::vector<const Link*> links;
+  for (int index = 0; index < 4; ++index) {
+    TestLink& link = add_node({.port_count = 1}).connect(receiver);
+    link.open(0, kEndless);
+    links.push_back(link.link.get());
+  }
+  simulation.run_for(30s);
+  for (const Link* link : links) {
+    EXPECT_GT(link->get_network_delay(), 100ms);
+    EXPECT_LT(link->get_base_round_trip(), 10ms);
+  }
+}
+
+TEST_F(SlowNetworkTest, BlockedExcessChannelTakesLittleOfACongestedPort) {
+  TestNode& receiver = add_client(5);
+  receiver.is_blocked = [](uint64_t key) { return key > 0; };
+  TestLink& link = add_node({.port_count = 1}).connect(receiver);
+  link.open(0, kEndless);
+  simulation.run_for(3s);
+  TestSender& excess_sender = link.open(1);
+  excess_sender.channel->set_share({.is_excess = true});
+  excess_sender.send(kEndless);
+  const TestSender& live_sender = link.open(2, kEndless);
+  simulation.run_for(10s);
+  EXPECT_LT(excess_sender.sent_bytes, live_sender.sent_bytes / 3);
+
+  receiver.resume_receivers();
+  simulation.run_for(10s);
+  EXPECT_GT(receiver.get_received_bytes(1), 1'000'000);
+}
+
 TEST_F(SlowNetworkTest, ChannelQueuesLittleMoreThanASlowLinkSendsInASecond) {
   TestNode& receiver = add_client(2);
   TestSender& sender = add_node({.port_count = 1}).connect(receiver).open(0, kEndless);
