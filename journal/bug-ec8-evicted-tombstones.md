@@ -7,8 +7,8 @@
 **Cause:** Tombstones beyond a sixth of the capacity were released before their lifetime ended.
 
 **Fix:** They become compact instead: 61 bytes, with a hash for the name, which serve a rerun equally. When those take
-45% of the capacity, new streams of the tenants that have most are refused, and at 50% those of all. It is a refusal and
-not a busy reply, because the space may not return for days. After the lifetime a rerun is still a new stream, as
+45% of the capacity, new streams of the tenants that have most are refused, and at 50% those of all. A file gets a refusal,
+because the space may not return for days; [live input](bug-so8-tombstones-end-live-taps.md) gets busy replies. After the lifetime a rerun is still a new stream, as
 documented.
 
 **Other attempts and limits:** The first compact form left out the stream identifier, and failed the simulator's audit

@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "base/hash.h"
+#include "base/load_control.h"
 #include "routing/shard_link.h"
 #include "runtime/random_delay.h"
 
@@ -28,6 +29,8 @@ constexpr int kMaxChunkTimeoutFactor = 16;
 constexpr Duration kNameInUseRetryDelay = 250ms;
 constexpr Duration kTransitCheckInterval = 100ms;
 constexpr int kMaxProgressAttemptCount = 4;
+/// A bulk transfer never catches up, so a failure's backlog yields for at most this long.
+constexpr Duration kMaxCatchUpTime = 2 * kLoadControl.max_refusal_time;
 
 }  // namespace
 
@@ -188,6 +191,10 @@ void TapStream::follow_map() {
     return;
   }
   const PartitionInfo& partition = map.ingress_partitions[partition_];
+  if (!partition.has_complete_backup() && std::exchange(failover_epoch_, partition.epoch) != partition.epoch) {
+    catch_up_end_time_ = client_.loop_.get_time() + kMaxCatchUpTime;
+    is_idle_ = false;
+  }
   const bool has_changed = partition.get_primary() != primary_ || partition.state == PartitionState::kLost ||
                            (state_ == State::kDisconnected && partition.epoch != partition_epoch_);
   if (has_changed) {
@@ -462,6 +469,7 @@ std::optional<ChunkHeader> TapStream::start_chunk() {
     return std::nullopt;
   }
   const std::optional<TapChunk> chunk = handler_.start_chunk(send_sequence_);
+  update_share(chunk.has_value());
   if (!chunk || (client_.settings_.has_transfer_window && chunk->max_bytes_per_s == 0 &&
                  !client_.get_window(primary_).try_start(*this, chunk->header.chunk.byte_count))) {
     return std::nullopt;
@@ -481,6 +489,13 @@ std::optional<ChunkHeader> TapStream::start_chunk() {
     next_send_time_ = std::max(next_send_time_, client_.loop_.get_time() + retry_hold_time_);
   }
   return chunk->header;
+}
+
+void TapStream::update_share(bool has_chunk) {
+  if (std::exchange(is_idle_, !has_chunk) && !channel_->is_in_transit()) {
+    catch_up_end_time_ = {};
+  }
+  channel_->set_share({.is_excess = client_.loop_.get_time() < catch_up_end_time_});
 }
 
 size_t TapStream::plan_piece() {

@@ -129,6 +129,8 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   void set_exclusive() { request_.is_exclusive = true; }
   /// Before the stream opens: it only gets on_name_in_use, with the name's generations.
   void set_query() { request_.is_query = true; }
+  /// Before the stream opens; see OpenStream::is_stored_input.
+  void set_stored_input(bool is_stored) { request_.is_stored_input = is_stored; }
   /// In a forked process: its next OpenStream supersedes those that the parent's copy has sent since.
   void skip_sessions() { request_.session += 1U << 20; }
   /// Says that the handler has a new chunk, or more bytes of the started one.
@@ -181,6 +183,8 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   bool is_link_slow() const;
   /// Returns the next chunk's header, or nothing if the stream must wait.
   std::optional<ChunkHeader> start_chunk();
+  /// A backlog from a holder's failure yields to the link's other streams (P3). `has_chunk` is the handler's answer.
+  void update_share(bool has_chunk);
   /// The bytes of the started chunk that pacing and credit admit now. If it is 0, a later call is arranged.
   size_t plan_piece();
   Slice read_piece(size_t max_size);
@@ -230,6 +234,11 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   int held_chunk_count_ = 0;
   Duration retry_hold_time_{};
   TimePoint next_send_time_;
+  /// The partition's latest epoch without a complete backup, and until when the stream's chunks are excess traffic.
+  uint32_t failover_epoch_ = 0;
+  TimePoint catch_up_end_time_;
+  /// The handler had no chunk at the last call.
+  bool is_idle_ = false;
 
   std::unique_ptr<ChannelSender> channel_;
   /// The reconnect delay, the busy delay or the reply timeout, according to state_.

@@ -14,6 +14,7 @@ namespace {
 using nlohmann::json;
 
 constexpr double kLogWarningFraction = 0.7;
+constexpr double kTombstoneWarningFraction = 0.8;
 constexpr std::chrono::days kCertificateWarningTime{14};
 
 std::vector<NodeAnswer> get_from_all(const AdminClient& client, const std::vector<std::string>& urls,
@@ -265,6 +266,9 @@ class HealthChecker {
   }
 
   void check_shards(const std::string& name, const json& status) {
+    if (const std::string error = status.value("disk_error", ""); !error.empty()) {
+      report(ExitCode::kDegraded, "the disk of node {} fails: {}", name, error);
+    }
     std::set<json> reported_limits;
     for (const json& shard : status["shards"]) {
       for (const json& limit : shard["transport"].value("reached_limits", json())) {
@@ -286,10 +290,15 @@ class HealthChecker {
         health_.warnings.push_back(fmt::format("node {} refuses chunks of tenant {}: {}", name,
                                                limit["tenant"].get<std::string>(), limit["reason"].get<std::string>()));
       }
-      const json& log = shard["log"];
-      if (const std::string error = log.is_null() ? "" : log["disk_error"]; !error.empty()) {
-        report(ExitCode::kDegraded, "the disk of node {} fails: {}", name, error);
+      if (const double fraction =
+              role.contains("tombstone_limit_fraction") ? role["tombstone_limit_fraction"].get<double>() : 0;
+          fraction > kTombstoneWarningFraction) {
+        report(ExitCode::kDegraded,
+               "the tombstones of finished streams on node {} are at {:.0f}% of the limit at which it refuses new "
+               "streams; raise log.limit_bytes or lower ingress.tombstone_lifetime_s",
+               name, 100 * fraction);
       }
+      const json& log = shard["log"];
       const double fraction = log.is_null() ? 0 : log["used_bytes"].get<double>() / log["capacity_bytes"].get<double>();
       if (fraction > kLogWarningFraction) {
         report(ExitCode::kDegraded, "a log of node {} is {:.0f}% full", name, 100 * fraction);

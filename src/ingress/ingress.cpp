@@ -135,11 +135,13 @@ uint64_t Ingress::get_unused_generation(const std::string& tenant, const std::st
                             context_.map.get().ingress_partitions[partition].history * kGenerationCountPerHistory);
 }
 
+size_t Ingress::count_held_partitions() const {
+  return std::ranges::count_if(context_.map.get().ingress_partitions,
+                               [this](const PartitionInfo& partition) { return partition.lists_copy(context_.id); });
+}
+
 bool Ingress::has_tombstone_space(const std::string& tenant) const {
-  return tombstones_.has_space(tenant, [this]() -> size_t {
-    return std::ranges::count_if(context_.map.get().ingress_partitions,
-                                 [this](const PartitionInfo& partition) { return partition.lists_copy(context_.id); });
-  });
+  return tombstones_.has_space(tenant, [this] { return count_held_partitions(); });
 }
 
 void Ingress::report_unreachable_from_sink() {

@@ -145,6 +145,8 @@ class Ingress final : public Role, LogHandler {
   void handle_suspect_call(const SuspectCallReport& report, ChannelReceiver& channel);
   void list_finished_streams(FinishedStreamsQuery query, ChannelReceiver& channel);
   void retry_opening_sessions();
+  /// Includes those of which this shard is a backup.
+  size_t count_held_partitions() const;
   void resume_writers(size_t max_retry_count);
   void run_maintenance();
   void report_slow_hop(const RouteReset& reset);

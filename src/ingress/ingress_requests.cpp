@@ -220,6 +220,7 @@ nlohmann::json Ingress::get_status() const {
           {"reroute_count", reroute_count},
           {"reroute_causes", reroute_causes},
           {"tombstone_bytes", tombstones_.get_byte_count()},
+          {"tombstone_limit_fraction", tombstones_.compute_limit_fraction(count_held_partitions())},
           {"evicted_tombstone_block_count", tombstones_.get_evicted_block_count()},
           {"move_count", counters_.move_count},
           {"pipeline_load", selector_.get_pipeline_load()},

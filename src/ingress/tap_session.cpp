@@ -15,6 +15,9 @@ using Cause = StreamRefused::Cause;
 /// A backup that takes nothing for this long has stalled. A starved stream also waits for one that is merely slow.
 constexpr Duration kBackupTimeout = 150ms;
 constexpr Duration kStarvedBackupTimeout = 1s;
+constexpr std::string_view kTombstonesReason =
+    "the ingress log is full of the tombstones of finished streams; raise log.limit_bytes or lower "
+    "ingress.tombstone_lifetime_s on the ingress nodes";
 
 bool is_valid_utf8_name(const std::string& name) {
   try {
@@ -194,9 +197,7 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
     return reject_invalid("the stream name has no unused generation");
   }
   if (!ingress_.has_tombstone_space(request.tenant)) {
-    return reject_invalid(
-        "the ingress log is full of the tombstones of finished streams; raise log.limit_bytes or lower "
-        "ingress.tombstone_lifetime_s on the ingress nodes, and send again");
+    return request.is_stored_input ? reject_invalid(std::string(kTombstonesReason)) : reply_busy(0, kTombstonesReason);
   }
   std::string_view reason =
       ingress_.get_log_admission().check_new_stream(request.tenant, ingress_.get_backlog_bytes(request.tenant));
@@ -406,9 +407,15 @@ TapSession::Outcome TapSession::append_data(const Slice& data, TimePoint arrival
 void TapSession::measure_transfer(bool is_chunk_complete) {
   const TimePoint now = ingress_.get_context().loop.get_time();
   transfer_meter_.record_log_wait(now - wait_start_time_.value_or(now));
-  // A refused stream has a backlog at its tap wherever its partition is, so a move would only add its pause.
-  if (const PartitionLag lag = is_chunk_complete ? transfer_meter_.end_chunk(now) : PartitionLag::kNone;
-      lag != PartitionLag::kNone && busy_time_ < now - kLoadControl.established_rate_lifetime) {
+  if (!is_chunk_complete) {
+    return;
+  }
+  // A refused stream has a backlog at its tap wherever its partition is, so a move would only add its pause. The
+  // pauses of its refusals hide that backlog from the meter for a while.
+  const PartitionLag lag = transfer_meter_.end_chunk(now);
+  if (lag == PartitionLag::kNone && busy_time_ < now - kLoadControl.max_refusal_time) {
+    busy_time_.reset();
+  } else if (lag != PartitionLag::kNone && busy_time_ < now - kLoadControl.established_rate_lifetime) {
     ingress_.get_log().report_lag(stream_->get_log().get_partition(), lag);
   }
 }

@@ -81,7 +81,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   uint64_t successor_tap_id_ = 0;
   /// From a busy reply until the refused chunk is sent again.
   bool is_discarding_ = false;
-  /// The time of the latest busy reply.
+  /// The time of the latest busy reply, until the stream has caught up.
   std::optional<TimePoint> busy_time_;
   uint64_t acknowledged_count_ = 0;
   /// It is stored when the next chunk is admitted.

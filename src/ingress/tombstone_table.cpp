@@ -161,17 +161,20 @@ void TombstoneTable::visit_tombstones(PartitionId partition,
   }
 }
 
+double TombstoneTable::compute_limit_fraction(size_t held_partition_count) const {
+  return static_cast<double>(tombstone_count_ * kCompactTombstoneBytes * held_partition_count) /
+         static_cast<double>(log_.get_capacity_bytes() * std::max<size_t>(led_partition_count_, 1)) /
+         kLargeTenantFraction;
+}
+
 bool TombstoneTable::has_space(const std::string& tenant, const std::function<size_t()>& count_held_partitions) const {
-  const uint64_t compact_bytes = tombstone_count_ * kCompactTombstoneBytes;
-  if (compact_bytes <= log_.get_capacity_bytes() / kCapacityPerTombstoneByte) {
+  if (tombstone_count_ * kCompactTombstoneBytes <= log_.get_capacity_bytes() / kCapacityPerTombstoneByte) {
     return true;
   }
-  const double fraction = static_cast<double>(compact_bytes * count_held_partitions()) /
-                          static_cast<double>(log_.get_capacity_bytes() * led_partition_count_);
   const auto count = tombstone_counts_.find(make_name_key(tenant, "").tenant_hash);
   const bool is_large =
       count != tombstone_counts_.end() && count->second * tombstone_counts_.size() >= tombstone_count_;
-  return fraction < (is_large ? kLargeTenantFraction : kMaxFraction);
+  return compute_limit_fraction(count_held_partitions()) < (is_large ? 1 : kMaxFraction / kLargeTenantFraction);
 }
 
 bool TombstoneTable::store_tombstone(PartitionId partition, uint64_t stream_id, const StreamRecord& record) {

@@ -44,6 +44,8 @@ class TombstoneTable {
   /// Whether `tenant` may create a stream. `count_held_partitions` includes those of which the shard is a backup, whose
   /// tombstones are in its log too.
   bool has_space(const std::string& tenant, const std::function<size_t()>& count_held_partitions) const;
+  /// At 1, the largest tenants have no space.
+  double compute_limit_fraction(size_t held_partition_count) const;
 
   /// Replaces all entries of a finished stream by a tombstone. Returns false if the log cannot take the entry now.
   bool store_tombstone(PartitionId partition, uint64_t stream_id, const StreamRecord& record);

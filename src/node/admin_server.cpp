@@ -55,10 +55,8 @@ void check_readiness(const json& status) {
   if (!status["is_ready"]) {
     throw Error(ExitCode::kUnavailable, "the cluster map does not list this process as up");
   }
-  for (const json& shard : status["shards"]) {
-    if (const std::string error = shard["log"].is_null() ? "" : shard["log"]["disk_error"]; !error.empty()) {
-      throw Error(ExitCode::kUnavailable, error);
-    }
+  if (const std::string error = status["disk_error"]; !error.empty()) {
+    throw Error(ExitCode::kUnavailable, error);
   }
 }
 

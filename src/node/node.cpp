@@ -241,7 +241,8 @@ json Node::get_status() {
                  {"pid", getpid()},
                  {"map_version", map->version},
                  {"is_ready", id != kNoNode && map->nodes[id].state == NodeState::kUp},
-                 {"has_leader", has_leader}};
+                 {"has_leader", has_leader},
+                 {"disk_error", map_disk_error}};
   status["clocks"] = {{"monotonic_ns", Duration(std::chrono::steady_clock::now().time_since_epoch()).count()},
                       {"wall_ns", Duration(std::chrono::system_clock::now().time_since_epoch()).count()}};
   if (const std::optional<size_t> heap_bytes = get_allocated_heap_bytes()) {
@@ -251,6 +252,8 @@ json Node::get_status() {
   for (json& shard : shards) {
     if (json& log = shard["log"]; !log.is_null() && log["disk_error"].get<std::string>().empty()) {
       log["disk_error"] = map_disk_error;
+    } else if (!log.is_null()) {
+      status["disk_error"] = log["disk_error"];
     }
     add_counters(status["buffers"], shard["buffers"]);
     for (size_t port = 0; port < shard["ports"].size(); ++port) {

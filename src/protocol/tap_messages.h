@@ -45,6 +45,8 @@ struct OpenStream {
   StreamChecksumKind checksum_kind = StreamChecksumKind::kUnspecified;
   /// Optional. Nothing is opened, and the reply is that for a stream in use.
   bool is_query = false;
+  /// The input can be sent later, so a shortage that may last for days ends the tap instead of making it wait.
+  bool is_stored_input = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -52,6 +54,7 @@ struct OpenStream {
     serialize_appended(archive, is_exclusive);
     serialize_appended(archive, checksum_kind);
     serialize_appended(archive, is_query);
+    serialize_appended(archive, is_stored_input);
   }
 };
 

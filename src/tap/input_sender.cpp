@@ -62,6 +62,7 @@ InputSender::InputSender(TapClient& client, ReadScheduler& scheduler, ChunkSourc
     : scheduler_(scheduler), source_(source), options_(std::move(options)), activity_time_(scheduler.loop_.get_time()) {
   stream_.emplace(client, options_.stream.tenant, options_.stream.name, static_cast<TapStreamHandler&>(*this));
   options_.only_compares ? stream_->set_query() : stream_->set_exclusive();
+  stream_->set_stored_input(!options_.is_live);
 }
 
 InputSender::~InputSender() {

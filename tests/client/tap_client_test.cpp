@@ -111,6 +111,20 @@ TEST_F(TapClientTest, ResumesOnNewPrimary) {
   EXPECT_EQ(opened_count, 1);
 }
 
+TEST_F(TapClientTest, BacklogOfAFailoverYieldsToAnotherStreamOfItsLink) {
+  accept_stream(0, 0);
+  simulation.get_fabric().set_port("client", 0, {.rate_mbit_s = 4});
+  set_primary(1);
+  const RecordingChannel& late_channel = accept_stream(1, 0);
+  TapStream other_stream(tap, "tenant", "other", *this);
+  const RecordingChannel& other_channel = accept_stream(1, 0);
+  const size_t earlier_bytes = late_channel.data.size();
+  ASSERT_TRUE(simulation.run_until([&] { return other_channel.data.size() == 3 * kChunkBytes; }, 10s));
+  EXPECT_LT(late_channel.data.size() - earlier_bytes, 2 * kChunkBytes);
+  EXPECT_LT(late_channel.data.size(), 3 * kChunkBytes);
+  EXPECT_TRUE(simulation.run_until([&] { return late_channel.data.size() == 3 * kChunkBytes; }, 10s));
+}
+
 TEST_F(TapClientTest, ReopensWhenRepliesAreLost) {
   RecordingChannel& channel = accept_stream(0, 0);
   take_sequences(channel);

@@ -8,6 +8,7 @@ import time
 import tomllib
 import urllib.error
 import urllib.request
+from pathlib import Path
 
 import pytest
 from conftest import ExitCode, is_process_running, run_eagerpipe, wait_until
@@ -62,6 +63,17 @@ def test_full_disk_that_no_node_can_replace_is_a_problem(start_cluster, capture)
     cluster.request("ingress-0", "/faults/disk", {})
     assert tap.wait(60) == 0
     cluster.wait_until_healthy()
+
+
+def test_stage_node_that_cannot_save_its_map_is_a_problem(start_cluster):
+    cluster = start_cluster(SMALL_CLUSTER)
+    directory = Path(cluster.get_node("decode-0")["data_directory"])
+    directory.rename(directory.with_suffix(".moved"))
+    directory.write_text("")
+    cluster.run("consumer", "create", "changes-the-map")
+    wait_for_problem(cluster, "the disk of node decode-0 fails: cannot save the cluster map")
+    with pytest.raises(urllib.error.HTTPError, match="503"):
+        cluster.request("decode-0", "/readyz")
 
 
 def test_etcd_alarm_is_a_problem(start_cluster):

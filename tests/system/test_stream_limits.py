@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 
 from conftest import BUILD_DIRECTORY, wait_until
@@ -94,6 +95,17 @@ def test_oldest_tombstones_make_room_for_new_streams(start_cluster, tmp_path):
         if (refusal := cluster.run("send", *(path.name for path in paths), cwd=tmp_path, check=False)).returncode != 0:
             break
     assert refusal.returncode != 0 and "raise log.limit_bytes" in refusal.stderr
+    assert any("tombstones" in problem for problem in cluster.get_status()["problems"])
+    refused_name = re.search(r"(s\d+-\d+).*tombstones", refusal.stderr)[1]
+    environment = os.environ | {"XDG_STATE_HOME": str(tmp_path / "live-state")}
+    live_tap = cluster.start(
+        "send", "--stream", refused_name, "-", stdin=subprocess.PIPE, stderr=subprocess.PIPE, env=environment
+    )
+    live_tap.stdin.write((tmp_path / "capture").read_bytes())
+    live_tap.stdin.flush()
+    assert b"ingress is busy: the ingress log is full of the tombstones" in live_tap.stderr.readline()
+    live_tap.kill()
+    live_tap.wait()
     cluster.kill("ingress-0", "ingress-1")
     for path in cluster.directory.glob("config/ingress-*.toml"):
         path.write_text(path.read_text().replace(str(8 * MIB), str(16 * MIB)))
