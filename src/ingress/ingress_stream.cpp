@@ -36,7 +36,10 @@ const ShardContext& IngressStream::get_context() const {
 }
 
 void IngressStream::recover() {
-  reservation_end_time_ = get_context().loop.get_time() + kReconnectTime;
+  // A tap that an earlier primary has missed for seconds is not merely following its partition.
+  if (log_.get_record().disconnected_time.wall_time_s == 0) {
+    reservation_end_time_ = get_context().loop.get_time() + kReconnectTime;
+  }
   const PartitionInfo& partition = get_context().map.get().ingress_partitions[log_.get_partition()];
   result_count_ = log_.get_checkpoint().position.next_sequence;
   is_closing_ = log_.get_record().tap_id == 0;
@@ -361,12 +364,13 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
     rate_.record_prompt_chunk(ingress_.get_admission().is_capacity_short(), now);
   } else if (ingress_.get_routing_settings().is_recovery_paced) {
     // All of a failure's backlog yields. If a part of it were live, the rest would starve and block its stream.
-    begin.share.is_excess =
-        is_recovering_ || is_tap_catching_up_ || !rate_.take_live_bytes(begin.chunk.byte_count, now);
+    begin.is_surplus = !is_recovering_ && !is_tap_catching_up_ && !rate_.take_live_bytes(begin.chunk.byte_count, now);
+    begin.share.is_excess = is_recovering_ || is_tap_catching_up_;
   }
   const bool must_yield =
       ingress_.get_routing_settings().is_recovery_paced && ingress_.get_admission().must_yield(*this);
-  begin.share.is_excess |= must_yield;
+  begin.is_surplus |= must_yield;
+  begin.share.is_excess |= begin.is_surplus;
   // The rate that a stream has established while it began an overload must not outweigh other tenants' replays.
   const bool has_rate = !must_yield || !ingress_.get_admission().is_tenant_above_share(*tenant_usage_);
   begin.share.weight = compute_weight(

@@ -151,10 +151,12 @@ struct ChunkBegin {
   /// Replaces RouteOpen::byte_rate.
   float byte_rate = 0;
   StageBypass bypass;
+  /// The chunk is excess traffic because of its stream's own rate, and not only because of a failure.
+  bool is_surplus = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(chunk, share, byte_rate, bypass);
+    archive(chunk, share, byte_rate, bypass, is_surplus);
   }
 };
 
@@ -176,7 +178,7 @@ struct SectionEnd {
 /// A small chunk section in one message: ChunkBegin, followed by all of the data.
 struct WholeChunk : ChunkBegin {
   static constexpr uint8_t kType = 24;
-  static constexpr size_t kHeaderBytes = 45;
+  static constexpr size_t kHeaderBytes = 46;
 };
 
 /// A small barrier section in one message, whose body is the data.

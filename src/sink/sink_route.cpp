@@ -268,7 +268,7 @@ bool SinkRoute::must_yield(const ChannelItem& item) const {
     return false;
   }
   const auto begin = decode<ChunkBegin>(item.bytes.get_bytes());
-  return begin.share.is_excess && begin.chunk.sequence >= stream_->appended.sequence &&
+  return begin.is_surplus && begin.chunk.sequence >= stream_->appended.sequence &&
          sink_.get_context().loop.get_time() - input_time_ < kLoadControl.max_replay_time;
 }
 

@@ -89,7 +89,7 @@ TEST(StallTest, NewStreamsOpenBesideAStageNodeWithSlowPorts) {
 }
 
 // The streams' results take under half of the ports of two sinks. Those of the bulk streams are retained.
-TEST(KnownIssue, BackfillOnSlowSinkPortsLetsStreamsCatchUp) {
+TEST(StallTest, BackfillOnSlowSinkPortsLetsStreamsCatchUp) {
   const bench::Report report = run_patched_scenario(R"({
     "duration_s": 70, "drain_timeout_s": 120, "partition_count": 32,
     "nodes": {"sink": {"count": 3, "port_rates_mbit_s": [2, 2]}},
@@ -101,7 +101,7 @@ TEST(KnownIssue, BackfillOnSlowSinkPortsLetsStreamsCatchUp) {
     "faults": [
       {"at_s": 40, "action": "crash_node", "restart_after_s": 3, "target": {"roles": ["sink"], "select": "first"}}],
     "pass_criteria": [{"metric": "p99_latency_ms", "max": 10000}]})");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report["passed"]), "passed");
+  EXPECT_TRUE(report["passed"]) << bench::format_report(report);
 }
 
 // After both faults, the load is at most two thirds of each role's port capacity.
@@ -129,7 +129,7 @@ TEST(KnownIssue, SlowNodesCauseNoBusyReplyWhileCapacitySuffices) {
 }
 
 // The first fault only causes a busy reply. Without it, the controller logs the stream's lag after the second.
-TEST(KnownIssue, RecentlyRefusedHeavyStreamReportsItsSlowIngressNode) {
+TEST(StallTest, RecentlyRefusedHeavyStreamReportsItsSlowIngressNode) {
   testing::internal::CaptureStderr();
   const bench::Report report = run_patched_scenario(R"({
     "duration_s": 32, "drain_timeout_s": 60, "partition_count": 8, "warmup_s": 1,
@@ -145,7 +145,7 @@ TEST(KnownIssue, RecentlyRefusedHeavyStreamReportsItsSlowIngressNode) {
                                                     spdlog::level::info);
   const bool has_lag_report = testing::internal::GetCapturedStderr().find(" lags at ") != std::string::npos;
   ASSERT_GT(report["metrics"]["groups"]["elephant"]["busy_reply_count"], 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_lag_report), "has_lag_report");
+  EXPECT_TRUE(has_lag_report);
 }
 
 TEST(KnownIssue, HeavyStreamLeavesASlowPairBeforeItLagsBy1Second) {

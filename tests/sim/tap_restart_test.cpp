@@ -85,6 +85,23 @@ TEST_F(TapRestartTest, WaitingTapDoesNotTakeTheStreamAtAFailover) {
   EXPECT_EQ(waiting_tap.get_opened_count(), 0);
 }
 
+TEST_F(TapRestartTest, NewPrimaryReservesNoStreamForATapThatHasLeftLongAgo) {
+  start_cluster();
+  OpeningTap killed_tap(cluster_->create_client("killed"));
+  killed_tap.open_stream("name", true);
+  ASSERT_TRUE(wait_until([&] { return killed_tap.get_opened_count() == 1; }));
+  killed_tap.kill_process();
+  simulation_.run_for(8s);
+
+  const std::string backup_name = get_holder(kIngressRole, 1).get_name();
+  execute_request("drain_node", {{"name", get_holder(kIngressRole, 0).get_name()}});
+  ASSERT_TRUE(wait_until([&] { return get_holder(kIngressRole, 0).get_name() == backup_name; }));
+  OpeningTap restarted_tap(cluster_->create_client("restarted"));
+  restarted_tap.open_stream("name", true);
+  simulation_.run_for(1s);
+  EXPECT_EQ(restarted_tap.get_opened_count(), 1);
+}
+
 TEST_F(TapRestartTest, OpenOfAnExitedTapDoesNotSupersedeADisconnectedOne) {
   start_cluster();
   const std::string primary_name = get_holder(kIngressRole, 0).get_name();
