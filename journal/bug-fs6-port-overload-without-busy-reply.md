@@ -39,8 +39,27 @@ With sink ports of 5 Mb/s, the simulated throughput collapsed and the other tena
 | The minimum weight for every new stream | Young streams that a failure had spared kept 86% instead of 100% |
 | No stream moves | No gain |
 
-**Open.** Busy replies still start after 5 s. The other tenant usually stalls for 4 to 9 s, but for 10 to 13 s in about one seed of eight, so the test
-requires three of five seeds instead of one. With ports of 3 Mb/s it is 20 to 40 s (`OverloadKnownIssue`). None of this was measured on real processes.
+After those fixes the other tenant still stalled for over 10 s in 2 of 36 runs, and for 6.6 s on average. A log of each result's arrival and commit, and
+of each link's queue, showed two more causes:
+
+| Cause | Fix | Mean stall, cumulative |
+| --- | --- | --- |
+| The last stage filled the stream windows of results that the sink held back, 2.5 MB per sink. Replication got 32 kB/s of that port | An excess channel of a congested link uses a quarter of its window | 5.3 s |
+| In the 5 s before the first busy reply, 40 to 70 partitions moved. Each cost a backfill, and each of its routes a commit of several seconds | Sink balancing pauses for up to 8 s when all shards get a queue | 4.3 s |
+
+The pause of excess frames now follows only the mean delay. With the latest sample too, each short one released a whole window, and three links
+kept a queue of 200 instead of 120 ms.
+
+| Failed | Result |
+| --- | --- |
+| A route that waits for its fence entry reports progress | No gain |
+| A late stream declines planned moves | No gain |
+| Surplus results also wait while a consumer's link is congested | 4.4 instead of 4.5 s |
+| Windows shrink at 100 instead of 500 ms of queue | 15 instead of 37 s at 3 Mb/s, but 11 instead of 7.6 s at 5 Mb/s. Replication has fewer links than its competitors, so it lost most |
+
+**Open.** Busy replies still start after 5 s. At 5 Mb/s, 2 of 72 runs still exceed 10 s. In the one that was traced, a stream shared its partition with
+a surge stream, and a consumer reads a partition in order. With ports of 3 Mb/s, which the other tenant alone fills to over 80%, it stalls for 16 to 44 s
+(`OverloadKnownIssue`). None of this was measured on real processes.
 A tenant below its share can still get busy replies for its new streams, for up to 4 s.
 
-**Tests.** `OverloadTest.SurgeBeyond*`. `AdmissionTest.BulkTransfersThatEachFillOneCoreAreNoOverload` is their control.
+**Tests.** `OverloadTest.SurgeBeyond*`, `SlowNetworkTest.BlockedExcessChannelTakesLittleOfACongestedPort`, `SinkBalancerTest`. `AdmissionTest.BulkTransfersThatEachFillOneCoreAreNoOverload` is their control.

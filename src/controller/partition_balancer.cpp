@@ -28,9 +28,14 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
   const bool is_stage_overloaded = view.is_downstream_overloaded && !view.lacks_capacity();
   lagging_partitions_.run_round(view, partitions, planner, remaining_catch_up_time_ > 0s || is_stage_overloaded);
   // The same holds if every shard of the role is at its limit. Refusals then make the loads fluctuate, too.
+  // Ingress reports an overload of the sink only seconds after it has begun.
+  constexpr Duration kMaxReportDelay = 2 * kLoadControl.max_refusal_time;
+  overload_time_ = std::clamp<Duration>(overload_time_ + (view.is_overloaded ? 1 : -1) * kLoadControl.move_interval, 0s,
+                                        kMaxReportDelay);
+  const bool is_report_pending = view.role == kSinkRole && overload_time_ < kMaxReportDelay;
   const bool is_input_limited =
-      is_stage_overloaded ||
-      (view.is_overloaded && (view.is_downstream_overloaded || view.has_reported_overload(Overload::kIngress)));
+      is_stage_overloaded || (view.is_overloaded && (is_report_pending || view.is_downstream_overloaded ||
+                                                     view.has_reported_overload(Overload::kIngress)));
   const Layout& layout = planner.get_layout();
   std::vector<ShardId> shards = layout.get_eligible_shards();
   if (shard_count_ != shards.size()) {
@@ -90,9 +95,9 @@ void PartitionBalancer::freeze_costly_partitions(const RoleView& view, const std
       return view.is_overloaded ? view.get_weight(holder.shard) <= 2 * kLoadControl.min_holder_weight
                                 : is_slow(view, holder.shard);
     };
-    if (cooldown > 0s
-            ? was_heavy || is_backlogged || view.is_overloaded
-            : is_backlogged && !has_unused_capacity && std::ranges::none_of(partitions[id].holders, is_slow_holder)) {
+    const bool is_recent_move_costly = was_heavy || is_backlogged || view.is_overloaded;
+    const bool is_move_needless = !has_unused_capacity && std::ranges::none_of(partitions[id].holders, is_slow_holder);
+    if (cooldown > 0s ? is_recent_move_costly : is_backlogged && is_move_needless) {
       planner.freeze_partition(id);
     }
   }
@@ -116,9 +121,8 @@ void PartitionBalancer::update_trigger(Trigger& trigger, const RoleView& view, S
   // Without this hysteresis, noise would now and then start the moves of a shard that has settled near its tolerance.
   const double hysteresis =
       trigger.rest_time > kLoadControl.partition_smoothing_time ? kLoadControl.imbalance_tolerance / 2 : 0;
-  const double tolerance = is_distorted   ? kLoadControl.max_imbalance_tolerance
-                           : is_congested ? 0
-                                          : trigger.tolerance + hysteresis;
+  const double usual_tolerance = is_congested ? 0 : trigger.tolerance + hysteresis;
+  const double tolerance = is_distorted ? kLoadControl.max_imbalance_tolerance : usual_tolerance;
   // A shard with too little load delays nothing itself, so its deviation counts half.
   const double excess = std::max(deviation, -deviation / 2) -
                         std::min(std::max(2 * granularity, tolerance), kLoadControl.max_imbalance_tolerance);

@@ -54,6 +54,8 @@ class PartitionBalancer {
   std::vector<PrimaryCooldown> primary_cooldowns_;
   size_t shard_count_ = 0;
   Duration remaining_catch_up_time_{};
+  /// It rises while every shard of the role has a queue, and falls otherwise.
+  Duration overload_time_{};
 };
 
 }  // namespace eagerpipe

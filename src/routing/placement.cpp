@@ -187,13 +187,19 @@ void assign_weights(PeerLoads peers) {
   double typical_capacity = typical_compute_capacity;
   // Where ports are a limit, compute capacity far beyond it does not make a shard any better. If all ports are full,
   // none stands out, and a slow CPU may add as much as they do.
-  const double input_delay_s =
-      compute_median(usable, [](const PeerLoad& peer) { return peer.weight > 0 ? peer.report.input_delay_s : 0; });
-  const double port_queue_ratio = input_delay_s / to_seconds(kLoadControl.interval);
-  if (port_queue_ratio > 1 ||
-      std::ranges::any_of(usable, [](const PeerLoad* peer) { return peer->report.port_capacity > 0; })) {
-    const double useful_ratio =
-        std::max(kLoadControl.outlier_ratio / std::max(port_queue_ratio * port_queue_ratio, 1.0), 1.0);
+  // A shard reports no input delay if only one node sends to it.
+  const double input_delay_s = compute_median(usable, [](const PeerLoad& peer) {
+    return peer.weight > 0 ? std::max<double>(peer.report.input_delay_s, peer.network_delay_s) : 0;
+  });
+  const bool has_port_limit =
+      std::ranges::any_of(usable, [](const PeerLoad* peer) { return peer->report.port_capacity > 0; });
+  // Flow control keeps the queue of full ports short. A step in its effect would move streams back and forth.
+  const double short_queue_ratio =
+      has_port_limit ? 1 : std::min(input_delay_s / to_seconds(kLoadControl.full_port_delay), 1.0);
+  const double long_queue_ratio = std::max(input_delay_s / to_seconds(kLoadControl.interval), 1.0);
+  if (short_queue_ratio > 0) {
+    const double queue_ratio = short_queue_ratio * long_queue_ratio;
+    const double useful_ratio = std::max(kLoadControl.outlier_ratio / (queue_ratio * queue_ratio), 1.0);
     typical_capacity = std::min(typical_capacity, useful_ratio * typical_port_capacity);
   }
   std::vector<QueueSignal> signals;

@@ -12,8 +12,8 @@ class PartitionBalancerTest : public RoleFixture {
     add_node();
   }
 
-  void run_rounds(Overload overload = Overload::kNone) {
-    for (int round = 0; round < 100; ++round) {
+  void run_rounds(Overload overload = Overload::kNone, int round_count = 100) {
+    for (int round = 0; round < round_count; ++round) {
       std::ranges::fill(reports, std::vector<LogReport>{{.overload = overload}});
       report_followers_synchronized();
       repair();
@@ -52,6 +52,22 @@ TEST_F(PartitionBalancerTest, InAnOverloadPartitionsMoveOnlyToAShardWithoutAQueu
   mark_backlogged(60);
   underused_shards.insert({3, 0});
   run_rounds(Overload::kIngress);
+  EXPECT_GT(count_primaries()[3], 10);
+}
+
+class SinkBalancerTest : public PartitionBalancerTest {
+ protected:
+  SinkBalancerTest() { role = kSinkRole; }
+};
+
+TEST_F(SinkBalancerTest, QueuesAtAllShardsDelayMovesUntilIngressCanReportAnOverload) {
+  is_overloaded = true;
+  const std::vector<PartitionInfo> before = partitions;
+  run_rounds(Overload::kNone, 6s / kLoadControl.move_interval);
+  EXPECT_TRUE(partitions == before);
+
+  // Without a report, slow disks or distance cause the delay, and the new node is useful.
+  run_rounds();
   EXPECT_GT(count_primaries()[3], 10);
 }
 

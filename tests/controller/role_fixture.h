@@ -16,7 +16,7 @@ class RoleFixture : public testing::Test {
  protected:
   NodeId add_node(size_t shard_count = 1, const std::string& zone = "") {
     nodes.push_back({.name = "node-" + std::to_string(nodes.size()),
-                     .role = "ingress",
+                     .role = role,
                      .zone = zone,
                      .incarnation = next_incarnation++,
                      .state = NodeState::kUp,
@@ -35,7 +35,7 @@ class RoleFixture : public testing::Test {
 
   RoleView make_view() const {
     RoleView view{
-        "ingress",     nodes,         std::vector<NodeObservation>(nodes.size()), &load, congested_shards, slow_pairs,
+        role,          nodes,         std::vector<NodeObservation>(nodes.size()), &load, congested_shards, slow_pairs,
         is_overloaded, delayed_shards};
     view.underused_shards = underused_shards;
     view.backlogged_partitions = backlogged_partitions;
@@ -145,6 +145,7 @@ class RoleFixture : public testing::Test {
   std::map<NodeId, double> weights;
   std::set<ShardId> congested_shards;
   std::map<NodePair, PairState> slow_pairs;
+  std::string role = "ingress";
   bool is_overloaded = false;
   std::set<ShardId> delayed_shards;
   std::set<ShardId> underused_shards;

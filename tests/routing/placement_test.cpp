@@ -133,6 +133,20 @@ TEST_F(StagePlacementTest, SlowCpuKeepsItsShareWherePortsAreTheLimit) {
   EXPECT_DOUBLE_EQ(loads_[0].weight, loads_[2].weight);
 }
 
+TEST_F(StagePlacementTest, SlowCpuWithAmpleCapacityGetsItsShareIfFlowControlKeepsFullPortsQueuesShort) {
+  for (PeerLoad& peer : loads_) {
+    peer.report.run_queue.capacity = 10'000;
+  }
+  loads_[0].report.run_queue.capacity = 3900;
+  assign_weights(peers_);
+  EXPECT_LT(loads_[0].weight, loads_[1].weight / 4);
+  for (PeerLoad& peer : loads_) {
+    peer.report.input_delay_s = 0.014;
+  }
+  assign_weights(peers_);
+  EXPECT_DOUBLE_EQ(loads_[0].weight, loads_[1].weight);
+}
+
 TEST_F(StagePlacementTest, VerySlowCpuGetsLoadIfAllPortsAreFull) {
   for (PeerLoad& peer : loads_) {
     peer.report.run_queue.capacity = 4000;

@@ -51,24 +51,19 @@ double measure_stall_beyond_sink_ports_s(double port_rate_mbit_s, int seed_offse
   return groups["steady"]["max_stall_s"];
 }
 
-// The next test covers the few runs that exceed the limit.
-TEST(OverloadTest, SurgeBeyondSinkPortsIsRefusedAndStallsNoOtherTenantInMostRuns) {
-  constexpr int kMajority = 3;
-  int pass_count = 0;
-  for (int index = 0; pass_count < kMajority && index - pass_count < kMajority; ++index) {
-    pass_count += measure_stall_beyond_sink_ports_s(5, index) < 10 ? 1 : 0;
+TEST(OverloadTest, SurgeBeyondSinkPortsIsRefusedAndStallsNoOtherTenant) {
+  for (int seed_offset = 0; seed_offset < 3; ++seed_offset) {
+    EXPECT_LT(measure_stall_beyond_sink_ports_s(5, seed_offset), 10) << "seed offset " << seed_offset;
   }
-  EXPECT_EQ(pass_count, kMajority);
 }
 
+// The first tenant alone takes over 80% of these ports.
 TEST(OverloadKnownIssue, SurgeBeyondVerySlowSinkPortsStallsNoOtherTenant) {
-  for (const double port_rate_mbit_s : {3, 5}) {
-    double stall_s = 0;
-    for (int index = 0; index < 40 && stall_s < 10; ++index) {
-      stall_s = measure_stall_beyond_sink_ports_s(port_rate_mbit_s, index);
-    }
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 10), "stall_s");
+  double stall_s = 0;
+  for (int index = 0; index < 40 && stall_s < 10; ++index) {
+    stall_s = measure_stall_beyond_sink_ports_s(3, index);
   }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 10), "stall_s");
 }
 
 TEST(OverloadTest, SurgeOfLargeChunksBeyondStageCpuStarvesNoStream) {
