@@ -226,10 +226,10 @@ TEST_F(SlowNetworkTest, BlockedExcessChannelTakesLittleOfACongestedPort) {
   TestLink& link = add_node({.port_count = 1}).connect(receiver);
   link.open(0, kEndless);
   simulation.run_for(3s);
+  const TestSender& live_sender = link.open(2, kEndless);
   TestSender& excess_sender = link.open(1);
   excess_sender.channel->set_share({.is_excess = true});
   excess_sender.send(kEndless);
-  const TestSender& live_sender = link.open(2, kEndless);
   simulation.run_for(10s);
   EXPECT_LT(excess_sender.sent_bytes, live_sender.sent_bytes / 3);
 
