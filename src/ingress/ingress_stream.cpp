@@ -160,6 +160,9 @@ void IngressStream::append_last_chunk() {
   if (tap_ != nullptr) {
     tap_->refuse(StreamRefused::Cause::kSuperseded, "the stream was closed");
   }
+  if (is_unverified_) {
+    routes_.request_route();
+  }
   // The tap must not take the acknowledgment of this chunk for one of its own.
   StreamRecord record = log_.get_record();
   if ((std::exchange(record.tap_id, 0) == 0 || log_.append_record(record)) && !is_unverified_ &&

@@ -22,7 +22,7 @@ constexpr uint64_t kFreeBytesPerRetainedByte = 32;
 /// backlog may still open streams. What lies above that stream's limit is for the chunks that must pass a log that
 /// is full of stage state.
 constexpr uint64_t kMaxSmallTenantUsePercent = 126;
-constexpr uint64_t kMaxMinorStreamUsePercent = 123;
+constexpr uint64_t kMaxEmptyChunkUsePercent = 123;
 constexpr uint64_t kMaxReserveUsePercent = 120;
 constexpr uint64_t kCapacityPerVeryLargeStream = 8;
 constexpr uint64_t kMaxNewStreamUsePercent = 115;
@@ -107,6 +107,7 @@ std::string_view LogAdmission::check_new_stream(const std::string& tenant, uint6
 
 std::string_view LogAdmission::check_chunk(IngressStream& stream, const ChunkInfo& chunk) {
   if (stream.needs_sink_position()) {
+    stream.get_routes().request_route();
     return "the stream's position is not yet compared with the sink's after a restart or a recovery";
   }
   if (chunk.is_last && chunk.byte_count == 0) {
@@ -128,10 +129,6 @@ void LogAdmission::run_maintenance(const IngressStreams& streams) {
     blocked_ = {};
   } else if (const TimePoint now = context_.loop.get_time(); now >= next_measurement_time_) {
     next_measurement_time_ = now + kLoadControl.interval;
-    max_state_bytes_ = 0;
-    for (const auto& [name, tenant] : tenants_) {
-      max_state_bytes_ = std::max(max_state_bytes_, get_state_bytes(*tenant));
-    }
     blocked_.measure_streams(streams);
     if (exceeds_blocked_share(blocked_.get_total())) {
       blocked_.abandon_stalled_chunks(streams);
@@ -149,8 +146,13 @@ nlohmann::json LogAdmission::describe_limited_tenants() const {
   if (log_.get_used_bytes() <= log_.get_capacity_bytes()) {
     return tenants;
   }
+  // The tenants that have far less state than the largest are refused too, but are not the cause.
+  uint64_t min_state_bytes = log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
   for (const auto& [tenant, usage] : tenants_) {
-    if (has_major_state(*usage) && !exceeds_blocked_share(blocked_.get_tenant(tenant))) {
+    min_state_bytes = std::max(min_state_bytes, get_state_bytes(*usage) / 2);
+  }
+  for (const auto& [tenant, usage] : tenants_) {
+    if (get_state_bytes(*usage) > min_state_bytes && !exceeds_blocked_share(blocked_.get_tenant(tenant))) {
       tenants.push_back({{"tenant", tenant}, {"reason", kStateFillsLogReason}});
     }
   }
@@ -285,13 +287,7 @@ bool LogAdmission::is_negligible(uint64_t byte_count) const {
   return byte_count <= log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
 }
 
-bool LogAdmission::has_major_state(const TenantUsage& tenant) const {
-  const uint64_t state_bytes = get_state_bytes(tenant);
-  return !is_negligible(state_bytes) && state_bytes > max_state_bytes_ / 2;
-}
-
-/// One tenant's state must not stop the small streams of a tenant that has far less, nor the empty chunks that let
-/// flows time out.
+/// Another tenant's state must not stop a tenant that has little, nor the empty chunks that let flows time out.
 bool LogAdmission::may_exceed_capacity(const IngressStream& stream, uint64_t chunk_bytes) const {
   if (stream.has_pending_chunk() || stream.get_routes().is_waiting_for_sink()) {
     return false;
@@ -300,13 +296,8 @@ bool LogAdmission::may_exceed_capacity(const IngressStream& stream, uint64_t chu
   const auto is_below = [&](uint64_t percent) {
     return !exceeds_percent(usage.used_bytes + chunk_bytes, usage.capacity_bytes, percent);
   };
-  const TenantUsage& tenant = stream.get_tenant_usage();
-  if (is_negligible(tenant.retained_bytes)) {
-    return is_below(kMaxSmallTenantUsePercent);
-  }
-  const bool is_minor_stream =
-      is_negligible(stream.get_log().get_retained_bytes()) && tenant.retained_bytes <= max_state_bytes_ / 2;
-  return (chunk_bytes == 0 || is_minor_stream) && is_below(kMaxMinorStreamUsePercent);
+  return (is_negligible(stream.get_tenant_usage().retained_bytes) && is_below(kMaxSmallTenantUsePercent)) ||
+         (chunk_bytes == 0 && is_below(kMaxEmptyChunkUsePercent));
 }
 
 /// What a stream retains may all be stage state, which only more input frees. Streams that shared the rest of the log

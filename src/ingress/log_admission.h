@@ -70,7 +70,6 @@ class LogAdmission {
   std::string_view check_route(const IngressStream& stream);
   std::string_view check_retained_bytes(IngressStream& stream, uint64_t chunk_bytes);
   bool is_negligible(uint64_t byte_count) const;
-  bool has_major_state(const TenantUsage& tenant) const;
   bool may_exceed_capacity(const IngressStream& stream, uint64_t chunk_bytes) const;
   bool try_claim_reserve(const IngressStream& stream, uint64_t chunk_bytes);
   /// Returns whether the reserve's user may send its chunk now.
@@ -84,8 +83,6 @@ class LogAdmission {
   /// A holder's other primaries may have admitted as much, which its usage does not show yet.
   RateMeter<kUsageReportDelayMs> admitted_rate_;
   BlockedSpace blocked_;
-  /// Of the tenant that had most at the last measurement.
-  uint64_t max_state_bytes_ = 0;
   TimePoint next_measurement_time_;
   TimePoint next_resume_time_;
   ReserveUser reserve_user_;

@@ -110,7 +110,11 @@ void RouteController::open_route() {
                                 ? log_.get_accepted_position().next_sequence == first_sequence
                                 : log_.find_chunk(first_sequence) == nullptr;
   const bool may_wait = is_suspended_ ? !stream_.has_pending_chunk() : is_lazy_ && has_no_chunk && !has_old_code();
-  if (may_wait && !stream_.needs_sink_position() && !log_.get_appended_position().is_closed) {
+  // A loss is reported at once. After a mere restart, routes for all idle streams could exceed the stages' memory.
+  const bool may_have_lost_chunks =
+      log_.awaits_truncation() ||
+      (stream_.needs_sink_position() && map.ingress_partitions[log_.get_partition()].history != 0);
+  if (may_wait && !may_have_lost_chunks && !log_.get_appended_position().is_closed) {
     transition(kIdle);
     return;
   }

@@ -34,8 +34,8 @@ void RouteController::handle_reset(const RouteReset& reset) {
     handle_move_request({.shard = reset.suspect});
     return;
   }
-  if (reset.cause == Cause::kSinkFull && log_.awaits_truncation() && stream_.get_result_count() == 0) {
-    // The sink does not know the stream, so only the result that reports the abort must wait for space.
+  if (reset.cause == Cause::kSinkFull && stream_.needs_sink_position() && stream_.get_result_count() == 0) {
+    // The sink does not know the stream, so it is not ahead, and only results must wait for space.
     stream_.apply_sink_position({});
   }
   if (reset.cause == Cause::kSinkHasSpace || reset.cause == Cause::kSinkFull) {

@@ -154,27 +154,23 @@ TEST_F(BlockedSpaceTest, StateOfOpenStreamsLeavesSpaceForOtherTenantsAndForEmpty
   EXPECT_GT(quiet_count, kFillTime / 1s);
 }
 
-TEST_F(BlockedSpaceTest, StateOfOpenStreamsLeavesSpaceForTheSmallStreamsOfAMediumTenant) {
-  const auto snapshot_bytes = static_cast<uint32_t>(schedule_.shard_log_limit_bytes / 24);
+TEST_F(BlockedSpaceTest, SmallStreamsOfMediumTenantsLeaveTheReserve) {
+  const auto snapshot_bytes = static_cast<uint32_t>(schedule_.shard_log_limit_bytes / 16);
   schedule_.stages = {{.snapshot_bytes = snapshot_bytes, .has_growing_snapshot = true}};
   schedule_.partition_count = 1;
-  // Together they retain about a tenth of the capacity.
-  for (int index = 0; index < 20; ++index) {
-    StreamPlan& stream = add_stream(kFillTime / 1s, 10, 1s, index * 10ms);
-    stream.chunks.front().byte_count = snapshot_bytes / 16;
+  for (int index = 0; index < 12; ++index) {
+    add_stream(30, snapshot_bytes / 30, 300ms);
   }
-  add_open_streams_of_other_tenant(snapshot_bytes);
+  for (int index = 0; index < 48; ++index) {
+    add_stream(30, snapshot_bytes / 120, 300ms, 6s).tenant = "tenant" + std::to_string(index % 3);
+  }
   start_cluster();
+  ASSERT_TRUE(cluster_->start_other_consumers());
   cluster_->start_load();
-  simulation_.run_for(kFillTime / 2);
-  const nlohmann::json log = get_holder(kIngressRole, 0).get_shard_statuses()[0]["log"];
-  ASSERT_GT(log["used_bytes"], log["capacity_bytes"]);
-
-  simulation_.run_for(kFillTime / 2 + 3s);
-  EXPECT_TRUE(history_->is_complete(false));
+  EXPECT_TRUE(poll_until([&] { return history_->is_complete(true); }, 300s));
 }
 
-// A known issue: only small streams pass.
+// A known issue: only a tenant that retains very little passes.
 TEST_F(BlockedSpaceTest, StateOfOpenStreamsLeavesAnotherTenantItsShare) {
   const auto snapshot_bytes = static_cast<uint32_t>(schedule_.shard_log_limit_bytes / 24);
   schedule_.stages = {{.snapshot_bytes = snapshot_bytes, .has_growing_snapshot = true}};

@@ -87,6 +87,9 @@ bool LogCluster::damage_payload(NodeId node, uint64_t seed) {
   const Bytes prefix = generate_payload(seed, 0, 16);
   bool is_found = false;
   for (auto& [file, bytes] : nodes_[node].image.files) {
+    if (bytes.empty()) {
+      continue;
+    }
     while (auto* match = static_cast<uint8_t*>(memmem(bytes.data(), bytes.size(), prefix.data(), prefix.size()))) {
       *match ^= 1;
       is_found = true;

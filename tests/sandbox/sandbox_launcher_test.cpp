@@ -20,6 +20,8 @@ void run_action(std::string_view action) {
     throw std::runtime_error("poison");
   }
   if (action == "crash" || action == "kill" || action == "stop") {
+    // A sanitizer's handler would turn the crash into an exit.
+    std::signal(SIGSEGV, SIG_DFL);
     std::raise(action == "crash" ? SIGSEGV : (action == "kill" ? SIGKILL : SIGSTOP));
   }
   if (action == "exit") {
@@ -126,6 +128,9 @@ TEST_F(SandboxLauncherTest, BlamesTheStageOnlyForItsOwnFaults) {
 }
 
 TEST_F(SandboxLauncherTest, DoesNotBlameTheStageForChildThatCannotStart) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer needs file descriptors for its own checks";
+#endif
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit no_descriptors{.rlim_cur = 0, .rlim_max = limit.rlim_max};

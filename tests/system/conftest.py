@@ -201,9 +201,12 @@ def isolate_state_directory(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> 
 
 @pytest.fixture(autouse=True)
 def abort_on_sanitizer_report(monkeypatch: pytest.MonkeyPatch) -> None:
-    """A test may accept the sanitizers' default exit status from a command that is expected to fail."""
+    """A test may accept the sanitizers' default exit status from a command that is expected to fail.
+
+    Test plugins raise SIGSEGV on purpose, and any other process that gets it fails its test as a crash.
+    """
     for name in ("ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"):
-        monkeypatch.setenv(name, "abort_on_error=1:halt_on_error=1", prepend=":")
+        monkeypatch.setenv(name, "abort_on_error=1:halt_on_error=1:handle_segv=0", prepend=":")
 
 
 @pytest.fixture

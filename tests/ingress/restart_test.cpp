@@ -1,0 +1,67 @@
+// After a start from disks, ingress compares an open stream's position with the sink's before it takes a chunk.
+#include "tests/ingress/ingress_fixture.h"
+
+namespace eagerpipe::sim {
+namespace {
+
+class IngressRestartTest : public IngressFixture {
+ protected:
+  void restart_cluster() {
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.stop(false);
+    }
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.start();
+    }
+  }
+};
+
+TEST_F(IngressRestartTest, IdleStreamTakesNoStageMemoryUntilItsNextChunk) {
+  add_stream(2, 100'000, 60s);
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(40s);
+  ASSERT_EQ(describe_stream()["checkpoint_count"], 1);
+
+  restart_cluster();
+  simulation_.run_for(15s);
+  ASSERT_EQ(describe_stream()["state"], "open");
+  EXPECT_EQ(sum_status_field("stage0", "stream_count"), 0);
+  EXPECT_TRUE(wait_for_all_results(7s));
+}
+
+TEST_F(IngressRestartTest, IdleStreamCanBeClosed) {
+  add_stream(2, 100'000, 1h);
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(40s);
+  cluster_->taps.clear();
+  // The history would reject the result of a last chunk that no tap has sent.
+  cluster_->consumer.reset();
+
+  restart_cluster();
+  simulation_.run_for(15s);
+  send_stream_request("close_stream");
+  EXPECT_TRUE(poll_until([&] { return describe_stream()["state"] == "finished"; }, 2s));
+}
+
+TEST_F(IngressRestartTest, StreamThatAFullSinkHasNeverTakenContinues) {
+  StreamPlan& stream = add_stream(3, 10'000, {}, 10s);
+  stream.tenant = "other";
+  stream.chunks.back().due_time = 25s;
+  add_stream(45, 100'000, 50ms).tenant = "other";
+  start_cluster();
+  cluster_->start_load();
+  const nlohmann::json request = {{"tenant", "other"}, {"name", "stream0"}};
+  const auto describe = [&] { return get_holder(kIngressRole, 0).send_role_request("streams", request)[0][0]; };
+  simulation_.run_for(15s);
+  ASSERT_EQ(describe()["accepted_count"], 2);
+  ASSERT_EQ(describe()["result_count"], 0);
+
+  restart_cluster();
+  simulation_.run_for(15s);
+  EXPECT_EQ(describe()["accepted_count"], 3) << describe();
+}
+
+}  // namespace
+}  // namespace eagerpipe::sim
