@@ -5,8 +5,14 @@ Collected by a model from the earlier journal and manual. The count was too low,
 **Cause.** Nothing records what a ring writes and overwrites between two reads.
 
 **Fix.** A count that is only a lower bound now gives exit status 1, and a run without `--follow` also counts while its spool
-is full. An exact count is impossible: one lap and five laps without a tap leave the same files. A removed newest file gives
+is full. A removed newest file gives
 only a notice, because a user's cleanup looks the same.
+
+**Proof that no exact count exists.** Stop the tap at time 0, and start it at time T. In history A the ring writes one lap of 20 packets and then
+the last lap; in B it writes a lap of 30 packets and then the same last lap, at the same times. Each lap truncates the same inodes. At T the names,
+inodes, sizes, timestamps and bytes of all files are equal, and so are the spool and the cluster, because no process of the product ran. The tap's
+output is a function of those, so it reports one number, and A needs 20 while B needs 30. Only the writer could tell: pcap has no packet
+counter, and pcapng's optional ones are absent from most files. The tap reports what holds in both: at least one packet, with exit status 1.
 
 **Cost.** A backlog beyond the spool is read twice.
 

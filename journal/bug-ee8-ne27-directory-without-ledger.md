@@ -6,11 +6,16 @@ sent again on a new host.
 **Cause.** Their checksums were counters.
 
 **Fix.** The content checksum of bug-ta1-restored-spool.md finds the accepted files through all generations. It fails if sent
-files are gone, or were interleaved by two writers; those directories are still repeated, with a notice. That needs the
-cluster to store fingerprints of single files. No state of a bounded size can replace them: any subset of n files may have been sent, and
-a rerun that has only one of them must decide about that one, which takes at least n bits. The [InputMapping](bug-pe3-po4-incomplete-generations.md)
-could hold the checksum at the last file's start. That would pass the test below, but a ring has earlier files too, and skipping those
-uncompared would lose a late one.
+files are gone, or were interleaved by two writers; those directories are still repeated, with a notice.
+
+**Proof that a fix needs state that grows with the files.** A host sends any subset of n known files and is lost with its ledger. A new host's directory has
+only file i, which it must send exactly if the subset lacks it. Its only source is the cluster, whose state thus gives every member of the subset and has at
+least n bits. An open generation has no limit on n, and its record and its tombstone have a fixed size, on which ingress's space guarantee rests.
+
+**Bounded designs that fail.** The generation's CRC cannot confirm a suffix: CRC-32 is invertible, so for any present files there is a start value that gives
+the stored end value, and the lost files' value is unknown. The [InputMapping](bug-pe3-po4-incomplete-generations.md) could hold the checksum at the last
+file's start. That would pass the test below, but a ring has earlier files too, and skipping those uncompared would lose a late one. The fingerprints of the last N
+files would cover rings of up to N files. That is a new kind of stored data in ingress, and was not built.
 
 **Cost.** The first listing is compared before anything is sent.
 

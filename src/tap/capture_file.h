@@ -39,6 +39,7 @@ class CaptureFile {
 
   /// Of the valid records that were passed.
   const Fingerprint& get_fingerprint() const { return fingerprint_; }
+  const TimeRange& get_time_range() const { return scanner_.get_time_range(); }
   /// As Fingerprint::get_key, but also of a first packet that is excluded.
   uint64_t get_key() const { return new_capture_end_ ? old_tail_.later_key : fingerprint_.get_key(); }
   /// Reads the file to tell whether it no longer has the bytes that were read.

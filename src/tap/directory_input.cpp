@@ -261,6 +261,7 @@ class DirectoryReader {
     }
     CaptureFile& sender = *file.sender;
     if (const ByteView block = sender.peek_block(file.status.size); !block.empty()) {
+      const bool is_first_block = sender.get_fingerprint().packet_count == 0;
       if (sender.follows_damage()) {
         count_skipped_damage(file);
       }
@@ -273,11 +274,25 @@ class DirectoryReader {
       });
       index_.record_content(file, sender);
       set_sent(file, sender.get_fingerprint());
+      report_overlap(file, sender.get_time_range(), is_first_block);
     } else if (index_.record_end(file, sender)) {
       if (is_idle(file, sender)) {
         file.sender.reset();
       }
       index_.finish_file(file);
+    }
+  }
+
+  /// `times` are those of what was sent of `file`.
+  void report_overlap(const File& file, const TimeRange& times, bool is_first_block) {
+    const TimeRange previous_times = std::exchange(sent_times_, times);
+    if (is_first_block && previous_times.contains(times.min_ns) &&
+        Duration(previous_times.max_ns) - kMaxPacketTimeDifference > Duration(times.min_ns) &&
+        !std::exchange(has_reported_overlap_, true)) {
+      Reporter::print_notice(
+          fmt::format("{:?} overlaps the packet times of the file before it, which can split their flows; give each "
+                      "writer a directory of its own",
+                      (directory_ / index_.get_record(file).name).string()));
     }
   }
 
@@ -445,6 +460,9 @@ class DirectoryReader {
   size_t next_index_ = 0;
   size_t next_counted_index_ = 0;
   uint64_t sending_record_id_ = 0;
+  /// Of the file of the last block that was sent.
+  TimeRange sent_times_;
+  bool has_reported_overlap_ = false;
   /// The consecutive listings that were stale before their interval had passed.
   uint64_t stale_listing_count_ = 0;
   std::string listing_error_;

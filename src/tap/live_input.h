@@ -12,6 +12,9 @@
 
 namespace eagerpipe {
 
+/// Between the sources of one stream; well below the timeouts of flows.
+inline constexpr Duration kMaxPacketTimeDifference = 20s;
+
 class FileLedger;
 
 struct LiveContext {

@@ -15,8 +15,6 @@ constexpr Duration kStopGracePeriod = 1s;
 /// More than the kernel buffers of a pipe, or of both ends of a connection, hold.
 constexpr uint64_t kMaxBacklogBytes = 16U << 20;
 constexpr Duration kMaxBacklogTime = 30s;
-/// Well below the timeouts of flows.
-constexpr Duration kMaxPacketTimeDifference = 20s;
 /// A stream without input for this long holds no other back.
 constexpr Duration kMaxActiveIdleTime = 2s;
 /// A capture whose first packet precedes its connection by more than this is an upload.

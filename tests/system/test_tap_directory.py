@@ -392,6 +392,25 @@ def test_packets_with_the_old_times_are_sent_or_reported(cluster: Cluster, direc
     check_delivery(cluster, old_names + names, dropped_count=0 if is_truncated else 1)
 
 
+def write_backlog_of_two_writers(directory: Path) -> None:
+    """Each writer has one flow, with a packet every 10 s."""
+    for index in range(4):
+        times_s = [1_700_000_000 + 600 * (index // 2) + 10 * step for step in range(60)]
+        capture = build_padded_capture(make_names(f"file{index}", 60), times_s, b"")
+        path = directory / f"{('lan', 'wan')[index % 2]}-{index // 2}.pcap"
+        path.write_bytes(capture.replace(struct.pack(">2H", 40_000, 53), struct.pack(">2H", 40_000 + index % 2, 53)))
+        os.utime(path, (times_s[-1] + index % 2,) * 2)
+
+
+def test_files_with_overlapping_times_are_reported(cluster: Cluster, directory: Path) -> None:
+    write_backlog_of_two_writers(directory)
+    assert cluster.run("send", directory).stderr.count("overlaps the packet times") == 1
+    for path in directory.glob("wan-*"):
+        path.unlink()
+    assert cluster.run("send", "--stream", "one-writer", directory).stderr == ""
+    assert len(cluster.read_results(1, "--stream", "one-writer", "--event-type", "flow")) == 1
+
+
 def test_wrong_block_length_costs_only_its_own_packet(cluster: Cluster, directory: Path) -> None:
     names = make_names("query", 100)
     blocks = [bytearray(build_record(name, is_pcapng=True)) for name in names]
