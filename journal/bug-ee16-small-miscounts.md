@@ -1,4 +1,4 @@
-# A drop count was repeated, and so is a tiny copy (partly open)
+# A drop count was repeated, and so was a tiny copy
 
 Collected by a model from the earlier journal and manual. A tap that died before an empty chunk's acknowledgment sent its
 count again.
@@ -9,10 +9,13 @@ count again.
 checksum before that offset. It now has one of the first packet ([PE3](bug-pe3-po4-incomplete-generations.md)), so such a copy is refused like
 any shorter one.
 
-**Open.** A library's `Tap` takes opaque chunks, and a compact tombstone has no room, so those generations have no such checksum. Their
-tiny copy cannot be told from a new tiny input, which must be sent. Two inputs of equal head and length have equal checksums by chance.
+A library's `Tap` takes opaque chunks, so its generations had no such checksum. Both now keep the generation's first 4,096 bytes, and send the
+checksum with the chunk that completes the first packet. A flag says that the offsets are unknown: a library's generation may be a header and the
+rest of an earlier input, and an ordinary mapping would rule that match out.
 
-**Cost.** That chance rises from one to at most three in 2^32.
+**Limit.** A compact tombstone has no room for the checksum. Two inputs of equal head and length have equal checksums by chance.
 
-**Tests.** `test_accepted_drop_count_is_not_sent_again`, `test_tiny_shorter_copy_from_another_host_is_not_repeated`;
-`test_tiny_shorter_copy_of_a_library_stream_is_not_repeated` is expected to fail.
+**Cost.** That chance rises from one to at most three in 2^32. A library's generation takes one more log entry.
+
+**Tests.** `test_accepted_drop_count_is_not_sent_again`, `test_tiny_shorter_copy_from_another_host_is_not_repeated`,
+`test_tiny_shorter_copy_of_a_library_stream_is_not_repeated`.

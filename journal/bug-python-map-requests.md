@@ -12,13 +12,13 @@ Of 20 concurrent taps on 256 kb/s with TLS, 14 then finished (none before). TCP'
 with each timeout of a call. All 20 finish, in 74 to 87 s. With a limit of 24 s, the last of 200 taps on 20 Mb/s took 139 s, so it is 12 s. Then one of 400
 gave up, because the 60 s counted from its first failure. A link that has transferred a part of the chunk now restarts them, up to 8 times.
 
-**Limit.** Each C++ `Tap` has a connection and a map of its own. Of 20 that start at once on that link, 13 to 16 give up, mostly because no node
-answers within the 10 s of a first contact. `send` delivers the 20 streams.
+Taps in separate processes needed [more](bug-many-taps-on-a-slow-link.md).
 
 **Cost.** A source that answers its handshake and then sends no map costs 3 s instead of 0.25 s.
 
 **Tests.** `test_concurrent_taps_share_their_map_requests`, `test_tap_outlasts_a_silence_that_recurs_on_every_link`,
 `test_partial_transfers_are_progress_but_not_without_end`.
 
-**Open (RB8),** found by a model tester: on 200 kb/s behind a tail-drop queue of 4 s, ingress closes each link of a Python tap before its chunk has arrived. The probable
-cause is that Python does not bound its unacknowledged bytes, as the C++ client does. No fix was tried. `test_tap_bounds_its_unacknowledged_bytes` is expected to fail.
+**RB8,** found by a model tester: on 200 kb/s behind a tail-drop queue of 4 s, ingress closed each link of a Python tap before its chunk had arrived. Python handed a whole
+chunk to TCP, which filled the queue, and a retransmission then took longer than ingress waits. It now has the C++ client's window of 500 ms. The tester's script, which succeeded
+in 2 of 8 runs, took 13 s in 4 of 4. `test_tap_bounds_its_unacknowledged_bytes` shows it.

@@ -29,10 +29,11 @@ ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind 
                       fail(ExitCode::kUnavailable, error.message);
                     }
                   }),
-      first_contact_timeout_(std::min(timeout, kFirstContactTimeout)),
+      timeout_(timeout),
+      start_time_(loop_.get_time()),
       map_timeout_(loop_, [this] { check_first_contact(); }) {
   if (timeout > 0s) {
-    map_timeout_.start_after(first_contact_timeout_);
+    map_timeout_.start_after(std::min(timeout, kFirstContactTimeout));
   }
 }
 
@@ -43,9 +44,12 @@ void ClusterConnection::check_first_contact() {
   }
   // The name service has timeouts of its own.
   const TimePoint progress_time =
-      std::max(map_client_.get_input_time(), tcp_network_.get_resolver().get_first_lookup_time());
-  if (loop_.get_time() < progress_time + first_contact_timeout_) {
-    map_timeout_.start_at(progress_time + first_contact_timeout_);
+      std::max({start_time_, map_client_.get_input_time(), tcp_network_.get_resolver().get_first_lookup_time()});
+  // A late answer to a handshake shows a running cluster behind a slow network.
+  const bool has_late_answer = transport_.get_answer_delay() > 0s;
+  const TimePoint deadline = progress_time + (has_late_answer ? timeout_ : std::min(timeout_, kFirstContactTimeout));
+  if (loop_.get_time() < deadline) {
+    map_timeout_.start_at(deadline);
   } else {
     fail(ExitCode::kUnreachable,
          description + (tls_network_ ? "" : "; if it uses TLS, the client configuration needs ca_file"));

@@ -16,7 +16,8 @@ namespace eagerpipe {
 class ClusterConnection {
  public:
   /// The run fails with kAccessDenied if a node refuses the credential of `kind`, and with kUnreachable if no node
-  /// sends any part of the first map for `timeout` or 10 s, whichever is less. A `timeout` of 0 waits without limit.
+  /// sends any part of the first map for `timeout`, or for 10 s if that is less and the network has shown no delay. A
+  /// `timeout` of 0 waits without limit.
   ClusterConnection(const ClientConfig& config, CredentialKind kind, Duration timeout);
 
   /// Runs the loop until stop or fail is called, and throws the first failure.
@@ -60,7 +61,8 @@ class ClusterConnection {
   std::string last_error_ = "no node has answered";
   std::exception_ptr failure_;
   MapClient map_client_;
-  Duration first_contact_timeout_;
+  Duration timeout_;
+  TimePoint start_time_;
   Timer map_timeout_;
   TimePoint reopen_time_;
 };

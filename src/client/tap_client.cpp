@@ -31,6 +31,8 @@ constexpr Duration kTransitCheckInterval = 100ms;
 constexpr int kMaxProgressAttemptCount = 4;
 /// A bulk transfer never catches up, so a failure's backlog yields for at most this long.
 constexpr Duration kMaxCatchUpTime = 2 * kLoadControl.max_refusal_time;
+/// A new connection starts its frame again, so parts that never complete one must stop being progress.
+constexpr Duration kMaxPartialDeliveryTime = 240s;
 
 }  // namespace
 
@@ -47,6 +49,18 @@ class TapClient::IngressLink final : public LinkHandler {
     link.reset();
   }
 
+  /// Returns whether the peer has received more bytes since the last call. `has_acknowledgment` is for whole frames.
+  bool take_progress(bool has_acknowledgment) {
+    const TimePoint now = client_.loop_.get_time();
+    const bool has_partial_delivery = link != nullptr && link->take_partial_delivery();
+    if (has_acknowledgment) {
+      partial_delivery_time_.reset();
+    } else if (has_partial_delivery && !partial_delivery_time_) {
+      partial_delivery_time_ = now;
+    }
+    return has_acknowledgment || (has_partial_delivery && now < *partial_delivery_time_ + kMaxPartialDeliveryTime);
+  }
+
   uint64_t incarnation;
   /// Null once it has closed with `error`. It is replaced no earlier than `retry_time`, however many streams ask.
   std::unique_ptr<Link> link;
@@ -55,6 +69,8 @@ class TapClient::IngressLink final : public LinkHandler {
 
  private:
   TapClient& client_;
+  /// Of the first since the last acknowledgment.
+  std::optional<TimePoint> partial_delivery_time_;
 };
 
 TapClient::TapClient(EventLoop& loop, BufferPool& pool, Transport& transport, MapView& map, TapSettings settings)
@@ -73,7 +89,7 @@ bool TapClient::take_transfer_progress() {
              stream->attempt_count_ <= kMaxProgressAttemptCount;
     };
     if (const uint64_t bytes = count_acknowledged_bytes(entry.first);
-        std::exchange(reported_bytes_[entry.first], bytes) < bytes) {
+        entry.second->take_progress(std::exchange(reported_bytes_[entry.first], bytes) < bytes)) {
       has_progress = has_progress || std::ranges::any_of(streams_, is_transferring);
     }
   }

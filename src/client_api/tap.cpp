@@ -9,6 +9,7 @@
 #include "client_api/background_loop.h"
 #include "client_api/clamp_duration.h"
 #include "eagerpipe/client.h"
+#include "tap/capture_scanner.h"
 #include "tap/send_job.h"
 
 namespace eagerpipe {
@@ -46,6 +47,7 @@ class Tap::Implementation final : private TapStreamHandler {
                          .is_last = is_last};
     header_ = {info, extend_stream_checksum(position.stream_checksum, info.offset, bytes)};
     bytes_ = bytes;
+    mapping_ = extend_head(bytes);
     stream_.wake();
     wait_for_reply();
   }
@@ -73,6 +75,25 @@ class Tap::Implementation final : private TapStreamHandler {
     }
   }
 
+  /// Returns a mapping if the next chunk, `bytes`, completes a first packet within the generation's head. Without one,
+  /// no tap could tell a copy that is shorter than the head from new input.
+  std::optional<InputMapping> extend_head(ByteView bytes) {
+    const uint64_t offset = opened_.position.byte_count;
+    if (offset >= kStreamHeadBytes || head_.size() < offset || opened_.input_mappings.empty()) {
+      return std::nullopt;
+    }
+    head_.resize(offset);
+    append_bytes(head_, bytes.first(std::min<uint64_t>(bytes.size(), kStreamHeadBytes - offset)));
+    CaptureScanner scanner;
+    scanner.scan(head_);
+    const auto end = static_cast<uint32_t>(scanner.get_first_packet_end());
+    if (end <= offset) {
+      return std::nullopt;
+    }
+    const auto checksum = static_cast<uint32_t>(extend_stream_checksum(0, 0, ByteView(head_).first(end)));
+    return InputMapping{.first_packet_end = end, .first_packet_checksum = checksum, .has_only_first_packet = true};
+  }
+
   void end_wait() {
     has_reply_ = true;
     connection_.stop();
@@ -89,6 +110,7 @@ class Tap::Implementation final : private TapStreamHandler {
 
   void on_opened(const StreamOpened& opened) override {
     opened_ = opened;
+    head_.clear();
     end_wait();
   }
 
@@ -102,7 +124,7 @@ class Tap::Implementation final : private TapStreamHandler {
       return std::nullopt;
     }
     unread_ = bytes_;
-    return TapChunk{*header_};
+    return TapChunk{.header = *header_, .input_mapping = mapping_ ? &*mapping_ : nullptr};
   }
 
   size_t read_chunk(MutableByteView destination) override {
@@ -129,8 +151,11 @@ class Tap::Implementation final : private TapStreamHandler {
   std::string name_;
   /// Its position follows the accepted chunks.
   StreamOpened opened_;
+  /// What this object has sent of the generation's first kStreamHeadBytes.
+  Bytes head_;
   /// The chunk in flight.
   std::optional<ChunkHeader> header_;
+  std::optional<InputMapping> mapping_;
   ByteView bytes_;
   ByteView unread_;
   bool has_reply_ = false;

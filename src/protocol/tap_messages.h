@@ -95,15 +95,18 @@ struct InputMapping {
   bool has_gap = false;
   /// When the generation began, ingress listed one that ended at `start_offset`.
   bool had_predecessor = false;
+  /// The tap does not know its input's offsets, so the first two fields are of the generation, and no other is valid.
+  bool has_only_first_packet = false;
 
   bool operator==(const InputMapping&) const = default;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    auto flags = static_cast<uint8_t>((has_gap ? 1 : 0) | (had_predecessor ? 2 : 0));
+    auto flags = static_cast<uint8_t>((has_gap ? 1 : 0) | (had_predecessor ? 2 : 0) | (has_only_first_packet ? 4 : 0));
     archive(first_packet_end, first_packet_checksum, start_offset, offset_difference, flags);
     has_gap = (flags & 1) != 0;
     had_predecessor = (flags & 2) != 0;
+    has_only_first_packet = (flags & 4) != 0;
   }
 };
 

@@ -1,5 +1,7 @@
 #include "routing/map_server.h"
 
+#include <utility>
+
 #include "routing/consumer_access.h"
 
 namespace eagerpipe {
@@ -15,7 +17,8 @@ class MapServer::Session : public LinkHandler {
 
   /// Confirmations must not queue up on a slow link, where they would arrive stale and delay the next update.
   void confirm_map() {
-    if (!link_->has_unacknowledged_messages()) {
+    if (!std::exchange(skips_confirmation_, false) && !link_->has_unacknowledged_messages()) {
+      skips_confirmation_ = link_->get_answer_delay() > kSlowLinkDelay;
       const ClusterMap& map = server_.view_.get();
       link_->send_message(kMapIsCurrentType, client_version_ == kNotFollowing || map.version == 0
                                                  ? Bytes()
@@ -25,6 +28,8 @@ class MapServer::Session : public LinkHandler {
 
  private:
   static constexpr uint64_t kNotFollowing = UINT64_MAX;
+  /// Beyond it, a link gets every second confirmation. Those of 20 clients would take 70% of 256 kb/s.
+  static constexpr Duration kSlowLinkDelay = 200ms;
 
   void on_message(MessageType type, ByteView body) override {
     if (type != FollowMap::kType || client_version_ != kNotFollowing) {
@@ -42,6 +47,7 @@ class MapServer::Session : public LinkHandler {
   std::unique_ptr<Link> link_;
   std::shared_ptr<MapSender> sender_;
   uint64_t client_version_ = kNotFollowing;
+  bool skips_confirmation_ = false;
 };
 
 MapServer::MapServer(Transport& transport, MapView& view)

@@ -24,10 +24,14 @@ bool validate_hint(GenerationHint& hint, const StreamPosition& position) {
   return have_equal_heads(hint.checksum, position.stream_checksum);
 }
 
+bool has_equal_first_packet(const InputMapping& mapping, const InputChunk& fragment, uint64_t first_packet_end) {
+  return first_packet_end > 0 && first_packet_end == mapping.first_packet_end &&
+         static_cast<uint32_t>(fragment.compute_checksum_at(first_packet_end)) == mapping.first_packet_checksum;
+}
+
 bool has_other_first_packet(const GenerationHint& hint, const InputChunk& fragment, uint64_t first_packet_end) {
   return first_packet_end > 0 && hint.mapping.first_packet_end > 0 &&
-         (first_packet_end != hint.mapping.first_packet_end ||
-          static_cast<uint32_t>(fragment.compute_checksum_at(first_packet_end)) != hint.mapping.first_packet_checksum);
+         !has_equal_first_packet(hint.mapping, fragment, first_packet_end);
 }
 
 /// Whether the generation of `hint` cannot end after `fragment`, whose `first_packet_end` is given.
@@ -69,7 +73,10 @@ PrefixVerifier::PrefixVerifier(const std::vector<GenerationState>& generations, 
         break;
       }
     }
-    if (index < mappings.size() && mappings[index] != InputMapping{} && (byte_count > 0 || state.has_lost_data)) {
+    if (index < mappings.size() && mappings[index].has_only_first_packet) {
+      generation.first_packet = mappings[index];
+    } else if (index < mappings.size() && mappings[index] != InputMapping{} &&
+               (byte_count > 0 || state.has_lost_data)) {
       if (byte_count > 0) {
         add_candidate(byte_count + mappings[index].offset_difference, index);
       }
@@ -170,6 +177,8 @@ void PrefixVerifier::remove_contradicted_candidates(const InputChunk& fragment) 
   for (Generation& generation : generations_) {
     generation.has_other_start |=
         generation.hint && has_other_first_packet(*generation.hint, fragment, first_packet_end);
+    generation.has_equal_first_packet |=
+        generation.first_packet && has_equal_first_packet(*generation.first_packet, fragment, first_packet_end);
     generation.is_excluded = generation.is_excluded ||
                              (end_.offset >= kStreamHeadBytes && !has_equal_head(generation)) ||
                              (generation.hint && excludes_later_match(*generation.hint, fragment, first_packet_end));
@@ -265,8 +274,9 @@ PrefixVerifier::Verdict PrefixVerifier::finish() const {
     const bool starts_later = generation.hint && static_cast<int64_t>(generation.hint->mapping.offset_difference +
                                                                       preamble_bytes_ - end_.offset) >= 0;
     // Without the whole head, only the first packet can be compared.
-    const bool has_equal_start = end_.offset >= kStreamHeadBytes || (has_compared_first_packet_ && generation.hint &&
-                                                                     generation.hint->mapping.first_packet_end > 0);
+    const bool has_equal_start =
+        end_.offset >= kStreamHeadBytes || generation.has_equal_first_packet ||
+        (has_compared_first_packet_ && generation.hint && generation.hint->mapping.first_packet_end > 0);
     return has_equal_start && !generation.has_lost_data && !starts_later &&
            (!generation.is_excluded || continuation_->byte_count >= kStreamHeadBytes);
   });

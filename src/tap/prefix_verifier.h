@@ -87,6 +87,9 @@ class PrefixVerifier {
   struct Generation : GenerationState {
     std::optional<GenerationHint> hint;
     bool is_from_this_host = false;
+    /// Of a library's generation. It is no hint, because that generation may continue an earlier one.
+    std::optional<InputMapping> first_packet;
+    bool has_equal_first_packet = false;
     /// Its input had another first packet.
     bool has_other_start = false;
     /// Where it ends in the input.

@@ -228,6 +228,8 @@ class Link {
   virtual double get_burst_rate() const = 0;
   /// Returns and clears the count of data bytes that the peer has acknowledged.
   virtual uint64_t take_acknowledged_bytes() = 0;
+  /// Returns and clears whether the peer has reported that more of an incomplete frame has arrived.
+  virtual bool take_partial_delivery() = 0;
   /// The channels that this side has opened and not closed.
   virtual size_t get_sender_count() const = 0;
   /// On the connecting side: lets the timeouts follow the network's delays, as those of a tap's or consumer's link do.

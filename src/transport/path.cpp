@@ -13,6 +13,8 @@ constexpr size_t kMaxUnrequestedBytes = 1U << 20;
 constexpr Duration kMaxQueueDuration = 500ms;
 constexpr int kMaxWindowGrowth = 8;
 constexpr size_t kMinFrameBytes = 2 * kMaxChannelMessageBytes;
+/// Any item fits into it.
+constexpr size_t kMessageFrameBytes = sizeof(RecordHeader) + kMaxChannelMessageBytes;
 constexpr Duration kMinSampleDuration = 50us;
 /// One pause of either process must not outweigh many samples.
 constexpr Duration kMaxSampleDuration = 50ms;
@@ -57,7 +59,7 @@ void PathEstimator::update_max_window(size_t queued_bytes, Duration delay) {
       to_seconds(kMaxQueueDuration) / to_seconds(std::max(delay, kMaxQueueDuration / kMaxWindowGrowth));
   const auto bytes = static_cast<size_t>(static_cast<double>(queued_bytes) * factor);
   max_window_bytes_ =
-      std::clamp(bytes, delay > kMaxQueueDuration ? kSlowPathWindowBytes : max_window_bytes_, kMaxWindowBytes);
+      std::clamp(bytes, delay > kMaxQueueDuration ? min_window_bytes_ : max_window_bytes_, kMaxWindowBytes);
 }
 
 void PathEstimator::record_delivery(TimePoint now, size_t queued_bytes, Duration delay) {
@@ -111,8 +113,8 @@ size_t PathEstimator::get_window_bytes() const {
 }
 
 size_t PathEstimator::get_frame_bytes() const {
-  static_assert(kSlowPathWindowBytes / 2 >= kMinFrameBytes);
-  return std::min(std::clamp(get_window_bytes() / 4, min_frame_bytes_, kMaxDataFrameBytes), max_window_bytes_ / 2);
+  return std::min(std::clamp(get_window_bytes() / 4, min_frame_bytes_, kMaxDataFrameBytes),
+                  std::max(max_window_bytes_ / 2, kMessageFrameBytes));
 }
 
 double PathEstimator::predict_finish_seconds(TimePoint now, size_t bytes) const {

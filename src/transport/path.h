@@ -30,7 +30,10 @@ class PathEstimator {
   /// Lowers the estimate to that of `other`.
   void limit_rate(TimePoint now, const PathEstimator& other);
   /// For a path that may be very slow: its window starts small, and grows with each timely acknowledgment.
-  void start_slowly() { max_window_bytes_ = kSlowPathWindowBytes; }
+  /// Where many connections share a congested link, each lost one costs its window again, so it can be one small frame.
+  void start_slowly(bool is_congested) {
+    max_window_bytes_ = min_window_bytes_ = is_congested ? kMaxChannelMessageBytes : kSlowPathWindowBytes;
+  }
   /// `best_rate` is that of the link's fastest path. `window_factor` lengthens the target queue.
   void tick(TimePoint now, double best_rate, double window_factor = 1);
 
@@ -62,6 +65,7 @@ class PathEstimator {
   size_t min_frame_bytes_ = kSmallFrameBytes;
   /// Bounds the time that a control frame waits behind data on a path that is slower than the samples can show.
   size_t max_window_bytes_ = kMaxWindowBytes;
+  size_t min_window_bytes_ = kSlowPathWindowBytes;
   /// Decaying sums of the samples. They start as one sample of 1 Gb/s.
   double sampled_bytes_ = 125e3;
   double sampled_seconds_ = 1e-3;

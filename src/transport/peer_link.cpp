@@ -66,6 +66,7 @@ class PeerLink::Handle final : public Link {
   Duration get_base_round_trip() const override { return link_.sender_.get_base_round_trip(); }
   double get_burst_rate() const override { return link_.sender_.get_burst_rate(); }
   uint64_t take_acknowledged_bytes() override { return link_.sender_.take_acknowledged_bytes(); }
+  bool take_partial_delivery() override { return std::exchange(link_.has_partial_delivery_, false); }
   size_t get_sender_count() const override { return link_.outbound_.get_channel_count(); }
   void adapt_timeouts() override { link_.timeouts_.make_adaptive(&link_.context_.access_network_delay); }
   Duration get_answer_delay() const override { return link_.timeouts_.get_answer_delay(); }

@@ -159,6 +159,7 @@ class PeerLink final : private ConnectionHandler {
   TimePoint first_request_time_ = TimePoint::max();
   TimePoint last_receive_time_;
   /// Since the last tick, bytes arrived or nothing was awaited.
+  bool has_partial_delivery_ = false;
   bool has_heard_peer_ = true;
   Duration silence_duration_{};
   /// Its value when a connection was last replaced in this silence.

@@ -16,6 +16,8 @@ constexpr Duration kMaxStallDuration = 400ms;
 /// The most that a client's network adds to the time in which a failed port is noticed, and another is tried.
 constexpr Duration kMaxStallExtension = 2s;
 constexpr Duration kMaxRescueDelay = 4s;
+/// TCP's initial retransmission timeout. A longer wait on a client's network suggests lost packets.
+constexpr Duration kCongestionDelay = 1s;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kBalancePeriod = 500ms;
 
@@ -176,7 +178,8 @@ void PeerLink::establish_path(Path& path) {
     }
   }
   if (is_client_service(hello_.service) || sender_.get_queue_delay() > kStallTimeout) {
-    path.estimator.start_slowly();
+    path.estimator.start_slowly(opener_ && hello_.service == Service::kTap &&
+                                timeouts_.get_network_delay() > kCongestionDelay);
   }
   path.state = Path::State::kHealthy;
   path.wait_duration = {};
@@ -232,7 +235,7 @@ void PeerLink::receive_ping_flags(Path& path, uint8_t flags) {
     flush_task_.schedule();
   }
   if ((flags & kIsReceiving) != 0) {
-    path.has_progress = true;
+    path.has_progress = has_partial_delivery_ = true;
     outbound_.record_progress();
   }
   if ((flags & kPong) != 0 && path.ping_time) {

@@ -76,7 +76,7 @@ class RecordingServer final : public TestProcess, public LinkHandler, public Sen
 /// Two servers, and a map with one partition whose primary is server 0.
 class ClientFixture : public testing::Test {
  protected:
-  explicit ClientFixture(Service service) {
+  explicit ClientFixture(Service service, const SimulatedNetworkOptions& options = {}) : simulation(1, options) {
     servers.emplace_back(simulation, "server-0", service);
     servers.emplace_back(simulation, "server-1", service);
     set_primary(0);
@@ -103,7 +103,7 @@ class ClientFixture : public testing::Test {
     return message;
   }
 
-  Simulation simulation{1};
+  Simulation simulation;
   std::deque<RecordingServer> servers;
   TestProcess client{simulation, "client"};
   MapView map;

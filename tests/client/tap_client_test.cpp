@@ -10,7 +10,7 @@ constexpr uint32_t kChunkBytes = 100'000;
 /// Chunk n consists of the byte n.
 class TapClientTest : public ClientFixture, public TapStreamHandler {
  protected:
-  TapClientTest() : ClientFixture(Service::kTap) {}
+  explicit TapClientTest(const SimulatedNetworkOptions& options = {}) : ClientFixture(Service::kTap, options) {}
 
   void on_opened(const StreamOpened& /*opened*/) override { ++opened_count; }
   std::optional<TapChunk> start_chunk(uint64_t sequence) override {
@@ -156,6 +156,21 @@ TEST_F(TapClientTest, SlowLinkIsProgressAndCausesNoTimeout) {
   EXPECT_EQ(servers[0].channels.size(), 1);
   simulation.run_for(1s);
   EXPECT_FALSE(tap.take_transfer_progress());
+}
+
+class SmallSegmentTapClientTest : public TapClientTest {
+ protected:
+  SmallSegmentTapClientTest() : TapClientTest({.max_segment_bytes = 1500}) {}
+};
+
+TEST_F(SmallSegmentTapClientTest, PartsOfAFrameAreProgress) {
+  // A frame takes 4 s.
+  simulation.get_fabric().set_port("client", 0, {.rate_mbit_s = 0.016});
+  accept_stream(0, 0);
+  for (int period = 0; period < 10; ++period) {
+    simulation.run_for(2s);
+    EXPECT_TRUE(tap.take_transfer_progress()) << period;
+  }
 }
 
 TEST_F(TapClientTest, SlowLinkCompletesSomeChunksBeforeItStartsAll) {

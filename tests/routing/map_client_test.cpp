@@ -52,6 +52,28 @@ TEST_F(MapClientTest, OpensOneLinkToSoleSeedThatAnswersLate) {
   EXPECT_TRUE(simulation.run_until([&] { return map.get().version == 1; }, 100ms));
 }
 
+TEST_F(MapClientTest, SlowLinkGetsHalfOfTheConfirmations) {
+  const MapClient map_client(client.process, client.transport, map, {seeds.front().process.get_endpoint(1)});
+  const auto count_confirmations = [&] {
+    int count = 0;
+    for (int heartbeat = 0; heartbeat < 10; ++heartbeat) {
+      const TimePoint input_time = map_client.get_input_time();
+      seeds.front().server.confirm_map();
+      simulation.run_for(200ms);
+      count += map_client.get_input_time() > input_time ? 1 : 0;
+    }
+    return count;
+  };
+  simulation.run_for(100ms);
+  EXPECT_EQ(count_confirmations(), 10);
+  client.process.pause();
+  seeds.front().server.confirm_map();
+  simulation.run_for(500ms);
+  client.process.resume();
+  simulation.run_for(100ms);
+  EXPECT_EQ(count_confirmations(), 5);
+}
+
 class StaleSourceTest : public MapClientTest {
  protected:
   /// Returns the seconds until the client has a new map. Its first source answers after 3 s and then sends nothing, and

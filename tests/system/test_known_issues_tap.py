@@ -6,7 +6,6 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-import eagerpipe
 import pytest
 from conftest import TIMEOUT_S, Cluster
 from file_faults import wait_until_stopped
@@ -21,7 +20,7 @@ from numbered_packets import (
 )
 from stream_results import SMALL_CLUSTER
 from test_tap_connections import open_connection, start_listener
-from test_tap_directory import pause_within_last_packet
+from test_tap_directory import pause_within_last_packet, write_backlog_of_two_writers
 from test_tap_identity import write_capture
 from test_tap_incomplete_generations import recover_from_loss_of_ingress, send_and_expire_directory
 from test_tap_recovery import start_tap, write_input
@@ -65,15 +64,6 @@ def test_shared_prefix_is_sent_once(cluster: Cluster) -> None:
     for last_name in ("first", "second"):
         send_pipe(cluster, [*names, last_name])
     assert read_delivery(cluster).counts.total() == len(names) + 2
-
-
-@pytest.mark.xfail(strict=True, reason="only `send` tells the cluster a generation's first packet")
-def test_tiny_shorter_copy_of_a_library_stream_is_not_repeated(cluster: Cluster) -> None:
-    names = make_names("query", 1000)
-    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "stdin") as tap:
-        tap.send_chunk(build_capture(names), is_last=True)
-    send_pipe(cluster, names[:3])
-    assert read_delivery(cluster).counts.total() == len(names)
 
 
 @pytest.mark.xfail(strict=True, reason="nothing records the packets that a ring overwrites while no tap runs")
@@ -127,3 +117,10 @@ def test_unnoticed_expiry_before_a_recovery_is_no_loss(start_cluster: Callable[.
     cluster = send_and_expire_directory(start_cluster, directory)
     recover_from_loss_of_ingress(cluster)
     assert cluster.run("send", directory, check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stream has one packet time, and files are sent whole")
+def test_backlog_of_two_writers_splits_no_flow(cluster: Cluster, directory: Path) -> None:
+    write_backlog_of_two_writers(directory)
+    cluster.run("send", directory)
+    assert len(cluster.read_results(1, "--event-type", "flow")) == 2

@@ -2,6 +2,7 @@
 
 import io
 import os
+import pickle
 import resource
 import socket
 import threading
@@ -88,26 +89,32 @@ def test_tap_displaces_no_running_tap(cluster, capture):
     assert running_tap.poll() is None
 
 
-def add_proxy(client, proxied_service, forward_request=bytes, forward_response=bytes):
-    """The functions return what the proxy passes on for the bytes that it has received."""
-    connect = client.connect
+def start_proxy(address, forward_request=bytes, forward_response=bytes):
+    """Returns the address of a proxy for one connection."""
+    server = socket.create_server(("127.0.0.1", 0))
 
     def copy_bytes(source, destination, forward):
         with suppress(OSError), source:
             while data := source.recv(2000):
                 destination.sendall(forward(data))
 
-    def serve_connection(server, address):
+    def serve_connection():
         with server:
             client_socket, node_socket = server.accept()[0], socket.create_connection(address)
         threading.Thread(target=copy_bytes, args=(node_socket, client_socket, forward_response), daemon=True).start()
         copy_bytes(client_socket, node_socket, forward_request)
 
+    threading.Thread(target=serve_connection, daemon=True).start()
+    return server.getsockname()
+
+
+def add_proxy(client, proxied_service, forward_request=bytes, forward_response=bytes):
+    """The functions return what the proxy passes on for the bytes that it has received."""
+    connect = client.connect
+
     def connect_through_proxy(addresses, service, credential_kind):
         if service == proxied_service:
-            server = socket.create_server(("127.0.0.1", 0))
-            threading.Thread(target=serve_connection, args=(server, addresses[0]), daemon=True).start()
-            addresses = (server.getsockname(),)
+            addresses = (start_proxy(addresses[0], forward_request, forward_response),)
         return connect(addresses, service, credential_kind)
 
     client.connect = connect_through_proxy
@@ -294,7 +301,13 @@ def test_concurrent_taps_share_their_map_requests(cluster, monkeypatch):
     assert request_count < 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only credit limits what a Python link hands to TCP")
+def test_used_cluster_can_be_pickled(cluster):
+    client = eagerpipe.Cluster(cluster.directory)
+    send_names(client, "stream", ["first"])
+    send_names(pickle.loads(pickle.dumps(client)), "stream", ["second"])
+    assert read_delivery(cluster).counts == {"first": 1, "second": 1}
+
+
 def test_tap_bounds_its_unacknowledged_bytes(cluster, monkeypatch):
     """A new link's burst overflows a slow uplink's queue, and ingress then times out during the retransmission."""
     frame_sizes = []

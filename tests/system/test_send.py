@@ -1,16 +1,20 @@
 """Sends files through real clusters."""
 
 import gzip
+import itertools
 import os
+import re
 import shutil
 import threading
 import time
+import tomllib
 from pathlib import Path
 
 import pytest
-from conftest import ExitCode, parse_lines, wait_until
+from conftest import ExitCode, parse_lines, run_eagerpipe, wait_until
 from public_captures import PUBLIC_CAPTURES, check_expected_values, skip_without_corpus
 from stream_results import SMALL_CLUSTER, analyze, generate_capture, get_chunks, group_by_stream, remove_positions
+from test_python_client_faults import start_proxy
 
 
 @skip_without_corpus
@@ -146,6 +150,24 @@ def test_wrong_arguments_and_stopped_cluster_are_explained(start_cluster, captur
     for command in (["send", capture], ["results"]):
         result = cluster.run(*command, "--timeout-s", 1, check=False)
         assert (result.returncode, "the cluster is unreachable" in result.stderr) == (12, True), result.stderr
+
+
+def test_cluster_that_has_answered_late_gets_the_whole_timeout(start_cluster, tmp_path):
+    """A congested link delays the handshake, and then loses all else for longer than a first contact may take."""
+    cluster = start_cluster(SMALL_CLUSTER)
+    config = (cluster.directory / "client.toml").read_text()
+    host, port = tomllib.loads(config)["seeds"][0].split(":")
+    response_indexes = itertools.count()
+
+    def forward_welcome(data):
+        time.sleep(0.5)
+        return data[:21] if next(response_indexes) == 0 else b""
+
+    seed = "{}:{}".format(*start_proxy((host, int(port)), forward_response=forward_welcome))
+    (tmp_path / "client.toml").write_text(re.sub(r"seeds = \[[^]]*]", f'seeds = ["{seed}"]', config))
+    start_time = time.monotonic()
+    result = run_eagerpipe("results", "--cluster", tmp_path / "client.toml", "--timeout-s", 12, check=False)
+    assert (result.returncode, time.monotonic() - start_time >= 12) == (12, True), result.stderr
 
 
 def get_resident_bytes(pid):

@@ -7,8 +7,16 @@ from pathlib import Path
 
 import eagerpipe
 import pytest
-from conftest import BUILD_DIRECTORY, TIMEOUT_S, Cluster
-from numbered_packets import build_capture, check_delivery, make_names, wait_for_query
+from conftest import BUILD_DIRECTORY, TIMEOUT_S, Cluster, ExitCode
+from numbered_packets import (
+    PCAP_HEADER,
+    PCAPNG_HEADER,
+    build_capture,
+    build_record,
+    check_delivery,
+    make_names,
+    wait_for_query,
+)
 from stream_results import SMALL_CLUSTER
 from test_tap_recovery import Tap, finish_tap, wait_for_message, write_input
 
@@ -90,3 +98,28 @@ def test_next_generation_is_not_that_of_another_tap(cluster: Cluster, tmp_path: 
     (tmp_path / "third").write_bytes(build_capture(["third"]))
     assert client.communicate(b"next\n%s\n" % bytes(tmp_path / "third"), TIMEOUT_S)[0] == b"accepted\n" * 2
     check_delivery(cluster, ["first", "second", "third"])
+
+
+@pytest.mark.parametrize("library", ["python", "cpp"])
+@pytest.mark.parametrize("header", [PCAP_HEADER, PCAPNG_HEADER], ids=["pcap", "pcapng"])
+@pytest.mark.parametrize("first_chunk_bytes", [60, 1_000_000])
+def test_tiny_shorter_copy_of_a_library_stream_is_not_repeated(
+    cluster: Cluster, tmp_path: Path, library: str, header: bytes, first_chunk_bytes: int
+) -> None:
+    def build_content(names: list[str]) -> bytes:
+        return header + b"".join(build_record(name, is_pcapng=header == PCAPNG_HEADER) for name in names)
+
+    names, client = make_names("query", 1000), eagerpipe.Cluster(cluster.directory)
+    chunks = [build_content(names)[:first_chunk_bytes], build_content(names)[first_chunk_bytes:]]
+    if library == "python":
+        with eagerpipe.Tap(client, "name") as tap:
+            tap.send_chunk(chunks[0])
+            tap.send_chunk(chunks[1], is_last=True)
+    else:
+        assert finish_tap(start_client(cluster, "chunks", tmp_path, chunks))[0] == 0
+    result = cluster.run("send", "--stream", "name", "-", input=build_content(names[:3]), text=False, check=False)
+    assert (result.returncode, b"is shorter" in result.stderr) == (ExitCode.BAD_INPUT, True)
+    with pytest.raises(eagerpipe.Error, match="starts like a longer input"):
+        eagerpipe.send_file(client, "name", io.BytesIO(build_content(names[:3])))
+    eagerpipe.send_file(client, "name", io.BytesIO(build_content(["tiny"])))
+    check_delivery(cluster, [*names, "tiny"])

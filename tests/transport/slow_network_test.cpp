@@ -56,6 +56,18 @@ TEST_P(SlowLinkTest, ManyDownloadsShare5Mbit) {
   expect_no_link_error();
 }
 
+TEST_F(SlowNetworkTest, TapAfterASlowHandshakeStartsWithOneSmallFrame) {
+  TestNode& server = add_node({.port_count = 1});
+  TestNode& client = add_client(100, 600ms);
+  client.connect(server, Service::kTap);
+  simulation.run_for(5s);
+  client.connect(server, Service::kTap).open(1, 1'000'000);
+  ASSERT_TRUE(simulation.run_until([&] { return server.received_bytes > 0; }, 10s));
+  simulation.run_for(200ms);
+  EXPECT_LE(server.received_bytes, kMaxChannelMessageBytes);
+  EXPECT_TRUE(simulation.run_until([&] { return server.received_bytes == 1'000'000; }, 30s));
+}
+
 TEST_F(SlowNetworkTest, ControlMessageWaitsLittleBehindAnUpload) {
   TestNode& server = add_node({.port_count = 1});
   TestLink& link = add_client(0.256).connect(server, Service::kTap);

@@ -27,6 +27,8 @@ _ACTIVE, _LOST = 0, 2
 # A paused node or a dead port never answers. These bound the time for which it delays other attempts.
 _NEXT_ADDRESS_DELAY_S = 0.25
 _PRIMARY_CHECK_INTERVAL_S = 0.5
+# Both grow by the last handshake's duration, up to this, because further attempts add to a congestion.
+_MAX_DELAY_EXTENSION_S = 2.0
 
 # In an instance, it would keep a Cluster from being pickled.
 _map_lock = create_fork_lock()
@@ -71,17 +73,28 @@ class Cluster:
         self.tenant = tenant_credential.split(".")[2] if tenant_credential else "default"
         self._map = ClusterMap(0, [], [])
         self._map_requests: dict[tuple[int, str], Future[ClusterMap]] = {}
-        self._next_map_time = 0.0
+        self._next_map_time = self._delay_extension_s = 0.0
         self._tls = None
         if "ca_file" in config:
             # The authority signs for this cluster only.
             self._tls = ssl.create_default_context(cafile=path.parent / config["ca_file"])
             self._tls.check_hostname = False
 
+    def __getstate__(self) -> dict[str, object]:
+        """A request has a lock, and belongs to this process."""
+        return self.__dict__ | {"_map_requests": {}}
+
     def connect(self, addresses: tuple[Address, ...], service: Service, credential_kind: str) -> Link:
         if not (credential := self._credentials.get(credential_kind) or self._credentials.get("admin")):
             raise Error(f"the client configuration has no credentials.{credential_kind}")
-        return _try_addresses(_shuffle(addresses), partial(Link, service=service, credential=credential, tls=self._tls))
+        open_link = partial(self._open_link, service=service, credential=credential)
+        return _try_addresses(_shuffle(addresses), open_link, self._delay_extension_s)
+
+    def _open_link(self, address: Address, service: Service, credential: str) -> Link:
+        start_time = time.monotonic()
+        link = Link(address, service, credential, self._tls)
+        self._delay_extension_s = min(time.monotonic() - start_time, _MAX_DELAY_EXTENSION_S)
+        return link
 
     def connect_to_primary(self, cluster_map: ClusterMap, service: Service, partition: int) -> Link:
         """Raises ConnectionError without waiting for the timeout if a newer map replaces a silent primary."""
@@ -89,7 +102,7 @@ class Cluster:
         addresses = cluster_map.get_primary(service, partition)
         attempt = run_in_thread(partial(self.connect, addresses, service, credential_kind))
         try:
-            while not wait([attempt], _PRIMARY_CHECK_INTERVAL_S).done:
+            while not wait([attempt], _PRIMARY_CHECK_INTERVAL_S + self._delay_extension_s).done:
                 new_map = self.fetch_map(credential_kind)
                 if new_map.version > cluster_map.version and new_map.get_primary(service, partition) != addresses:
                     raise ConnectionError(f"partition {partition} has a new primary")
@@ -114,7 +127,9 @@ class Cluster:
         sources = _shuffle(nodes) + _shuffle(self._seeds)
         while True:
             # Only the handshakes overlap, because a map can take seconds.
-            link = _try_addresses(sources, lambda source: self.connect((source,), Service.MAP, credential_kind))
+            link = _try_addresses(
+                sources, lambda source: self.connect((source,), Service.MAP, credential_kind), self._delay_extension_s
+            )
             start_time = time.monotonic()
             try:
                 with closing(link):
@@ -164,7 +179,7 @@ def _shuffle(addresses: Sequence[Address]) -> list[Address]:
     return random.sample(addresses, len(addresses))
 
 
-def _try_addresses(addresses: Sequence[Address], connect: Callable[[Address], Link]) -> Link:
+def _try_addresses(addresses: Sequence[Address], connect: Callable[[Address], Link], delay_extension_s: float) -> Link:
     """Returns the first link of overlapping attempts, last address first, and closes the others."""
     untried_addresses = list(addresses)
     attempts: set[Future[Link]] = set()
@@ -173,7 +188,7 @@ def _try_addresses(addresses: Sequence[Address], connect: Callable[[Address], Li
         while untried_addresses or attempts:
             if untried_addresses:
                 attempts.add(run_in_thread(partial(connect, untried_addresses.pop())))
-            for attempt in wait(attempts, _NEXT_ADDRESS_DELAY_S, FIRST_COMPLETED).done:
+            for attempt in wait(attempts, _NEXT_ADDRESS_DELAY_S + delay_extension_s, FIRST_COMPLETED).done:
                 attempts.remove(attempt)
                 try:
                     return attempt.result()

@@ -3,19 +3,21 @@
 import copy
 import os
 import zlib
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import BinaryIO, Literal, NamedTuple
 
 from .drop_counters import DropCounters
 from .encoding import Error
 
-_HEAD_BYTES = 4096
-_HAS_GAP, _HAD_PREDECESSOR = 1, 2
+HEAD_BYTES = 4096
+_HAS_GAP, _HAD_PREDECESSOR, _HAS_ONLY_FIRST_PACKET = 1, 2, 4
 _GENERATION_COUNT_PER_HISTORY = 1_000_000
 _PCAP_HEADER_BYTES = 24
 _PCAP_RECORD_HEADER_BYTES = {0xA1B2C3D4: 16, 0xA1B23C4D: 16, 0xA1B2CD34: 24}
 _PCAPNG_MAGIC = 0x1A2B3C4D
 _SECTION_BLOCK, _INTERFACE_BLOCK = 0x0A0D0D0A, 1
+_PACKET_BLOCKS = (2, 3, 6)
 _BYTE_ORDERS: tuple[Literal["little", "big"], ...] = ("little", "big")
 
 
@@ -29,7 +31,7 @@ class Position:
     is_closed: bool = False
 
     def advance(self, data: bytes, is_last: bool) -> "Position":
-        head_crc = zlib.crc32(data[: max(0, _HEAD_BYTES - self.byte_count)], self.checksum >> 32)
+        head_crc = zlib.crc32(data[: max(0, HEAD_BYTES - self.byte_count)], self.checksum >> 32)
         checksum = head_crc << 32 | zlib.crc32(data, self.checksum & 0xFFFFFFFF)
         return Position(self.next_sequence + 1, self.byte_count + len(data), checksum, is_last)
 
@@ -90,7 +92,7 @@ def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> Accep
             ranges = [
                 (first, byte_count)
                 for first, byte_count in {(start, position.byte_count), (_Start(), end)}
-                if _compute_checksum(file, first, min(byte_count, _HEAD_BYTES)) >> 32 == position.checksum >> 32
+                if _compute_checksum(file, first, min(byte_count, HEAD_BYTES)) >> 32 == position.checksum >> 32
             ]
             is_shorter |= end > size and not has_lost_data and (bool(ranges) or _has_equal_start(file, size, mapping))
             checksums = {_compute_checksum(file, *bounds) for bounds in ranges if end <= size}
@@ -103,7 +105,7 @@ def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> Accep
                     f"the stream has lost a part of the file before byte {end}, and has what follows; use another name"
                 )
             if end >= max(starts).offset and (prefix.end < size or prefix.generation is None):
-                has_other_head = position.byte_count < _HEAD_BYTES and (
+                has_other_head = position.byte_count < HEAD_BYTES and (
                     position.checksum != _compute_checksum(file, start, position.byte_count)
                 )
                 missing_preamble = start.preamble[position.byte_count :]
@@ -121,6 +123,18 @@ def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> Accep
     return prefix
 
 
+def describe_first_packet(head: bytes) -> InputMapping:
+    """All zeros unless `head` is the start of a capture with a whole packet."""
+    offset = 0
+    with suppress(Error):
+        while len(prefix := head[offset : offset + 12]) == 12:
+            size, block_type = _measure_record(prefix, head)
+            offset += size
+            if offset <= len(head) and block_type in (None, *_PACKET_BLOCKS):
+                return InputMapping(offset, zlib.crc32(head[:offset]), flags=_HAS_ONLY_FIRST_PACKET)
+    return InputMapping()
+
+
 def _follows_recovery(number: int, generations: list[Generation]) -> bool:
     """Whether the first generation after the recovery that precedes generation `number` is still listed."""
     first_number = number - number % _GENERATION_COUNT_PER_HISTORY
@@ -130,7 +144,7 @@ def _follows_recovery(number: int, generations: list[Generation]) -> bool:
 def _has_equal_start(file: BinaryIO, size: int, mapping: InputMapping) -> bool:
     """A file without a whole head can be compared only up to its first packet."""
     return (
-        0 < mapping.first_packet_end <= size < _HEAD_BYTES
+        0 < mapping.first_packet_end <= size < HEAD_BYTES
         and _compute_checksum(file, _Start(), mapping.first_packet_end) & 0xFFFFFFFF == mapping.first_packet_checksum
     )
 

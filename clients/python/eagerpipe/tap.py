@@ -12,10 +12,11 @@ from typing import BinaryIO, Self
 from .cluster import Cluster
 from .encoding import Error, Reader, pack, pack_string
 from .fork_locks import start_thread
-from .rerun import Generation, InputMapping, Position, find_accepted_prefix
+from .rerun import HEAD_BYTES, Generation, InputMapping, Position, describe_first_packet, find_accepted_prefix
 from .transport import DATA_TYPE, SILENCE_TIMEOUT_S, Link, Service
 
 _OPEN_STREAM, _CHUNK_HEADER, _STREAM_OPENED, _CHUNKS_ACCEPTED, _BUSY, _STREAM_REFUSED = range(1, 7)
+_INPUT_MAPPING, _INPUT_MAPPING_LAYOUT = 8, "IIQQB"
 _LATEST_GENERATION = 0xFFFFFFFF
 _CRC32_PAIR = 1
 # A reply may take this much longer than a silence.
@@ -36,6 +37,8 @@ class Tap:
         self.generation = _LATEST_GENERATION
         self.position = Position()
         self._generations: list[Generation] = []
+        # What this object has sent of the generation's head. None if ingress takes no InputMapping.
+        self._head: bytes | None = None
         # Where the stream ends if the chunk of a call that has raised an exception was accepted.
         self._unconfirmed_end: Position | None = None
         self._cluster = cluster
@@ -82,9 +85,12 @@ class Tap:
             self._run(lambda link: True)
             start, end = self.position, self.position.advance(data, is_last)
         header = pack("QQIIq??Q", start.next_sequence, start.byte_count, len(data), 0, 0, is_last, False, end.checksum)
+        mapping = self._extend_head(start.byte_count, data)
 
         def attempt(link: Link) -> bool:
             if self.position == start:
+                if mapping.first_packet_end > start.byte_count:
+                    link.send_item(_INPUT_MAPPING, pack(_INPUT_MAPPING_LAYOUT, *mapping))
                 link.send_item(_CHUNK_HEADER, header)
                 link.send_item(DATA_TYPE, data)
                 if accepted := _wait_for_reply(link):
@@ -98,6 +104,13 @@ class Tap:
         self._unconfirmed_end = end
         self._run(attempt)
         self._unconfirmed_end = None
+
+    def _extend_head(self, offset: int, data: bytes) -> InputMapping:
+        """Without the first packet, no tap could tell a copy that is shorter than the head from new input."""
+        if self._head is None or offset >= HEAD_BYTES or len(self._head) < offset:
+            return InputMapping()
+        self._head = self._head[:offset] + data[: HEAD_BYTES - offset]
+        return describe_first_packet(self._head)
 
     def _run(self, action: Callable[[Link], bool]) -> None:
         """Repeats `action` on an open stream until it returns True. Each busy reply restarts the cluster's timeout,
@@ -174,7 +187,9 @@ class Tap:
                 raise ConnectionError(f"another tap is sending stream {self._name!r}")
             if self._is_opened and position not in (self.position, self._unconfirmed_end):
                 raise Error(f"stream {self._name!r} was changed while the tap was disconnected")
-            self._generations = _read_generations(opened)
+            self._generations, has_mappings = _read_generations(opened)
+            if not self._is_opened:
+                self._head = b"" if has_mappings else None
             self.generation, self.position = generation, position
             self._is_opened = self._is_open_on_link = True
         return self._is_open_on_link
@@ -218,17 +233,22 @@ def _run_keepalive(reference: "weakref.ref[Tap]") -> None:
         time.sleep(_KEEPALIVE_INTERVAL_S)
 
 
-def _read_generations(opened: Reader) -> list[Generation]:
+def _read_generations(opened: Reader) -> tuple[list[Generation], bool]:
+    """Also returns whether ingress has listed their mappings."""
     generations = opened.read_list(
         lambda: Generation(opened.read_number("I"), Position(*opened.read_numbers("QQQ?")), *opened.read_numbers("?"))
     )
     for layout in "?I?":  # Version 0.2.0 ends within these fields.
         if not opened.is_at_end():
             opened.read_number(layout)
-    mappings = [] if opened.is_at_end() else opened.read_list(lambda: InputMapping(*opened.read_numbers("IIQQB")))
+    mappings = (
+        []
+        if opened.is_at_end()
+        else opened.read_list(lambda: InputMapping(*opened.read_numbers(_INPUT_MAPPING_LAYOUT)))
+    )
     for index, mapping in enumerate(mappings):
         generations[index] = generations[index]._replace(mapping=mapping)
-    return generations
+    return generations, bool(mappings)
 
 
 def _check_refusal(reply_type: int, reader: Reader) -> None:

@@ -15,6 +15,7 @@ from typing import NamedTuple, TypeVar
 from .crc32c import compute_crc32c
 from .encoding import Error, Reader, pack, pack_string
 from .fork_locks import create_fork_lock
+from .send_window import SendWindow
 
 T = TypeVar("T")
 Address = tuple[str, int]
@@ -34,7 +35,7 @@ _MIN_ITEM_BYTES = 4 << 10
 _MIN_STREAM_WINDOW = 16 << 10
 # Late acknowledgments limit the peer instead.
 _GRANTED_CREDIT, _GRANTED_WINDOW = 1 << 62, 1 << 40
-_PING, _PONG, _FRAME_IS_ARRIVING = 2, 4, 16
+_ACKNOWLEDGE_NOW, _PING, _PONG, _FRAME_IS_ARRIVING = 1, 2, 4, 16
 _RECEIVE_BYTES = 256 << 10
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 _CHANNEL_ID = 1
@@ -87,6 +88,7 @@ class Link:
         self._stream_window, self._window_factor = _MIN_STREAM_WINDOW, 1
         self._input, self._output = bytearray(), bytearray()
         self._acknowledged_data_count = 0
+        self._send_window = SendWindow()
         self._has_checksums = tls is None
         # OpenSSL takes process-wide locks, so every call that may enter it is non-blocking and holds this.
         self._socket_lock = create_fork_lock()
@@ -122,16 +124,20 @@ class Link:
         self._send_record(RecordKind.OPEN_CHANNEL, _CHANNEL_ID, 0, b"")
 
     def send_item(self, message_type: int, body: bytes) -> None:
-        """Sends a channel message, or data of any size. Waits for credit."""
+        """Sends a channel message, or data of any size. Waits for credit and for the send window."""
         offset = 0
         while offset < len(body):
-            size = min(len(body) - offset, _MAX_ITEM_BYTES)
+            while self._send_window.is_full():
+                self._wait_for_frames()
+            size = min(len(body) - offset, _MAX_ITEM_BYTES, self._send_window.get_frame_bytes())
             size = self._wait_for_credit(size, min(size, _MIN_ITEM_BYTES) if message_type == DATA_TYPE else size)
             self._used_credit += _FRAME_CHARGE + _RECORD_HEADER_BYTES + _RECORD_CHARGE + size
             self._sent_channel_charge += _RECORD_CHARGE + size
             is_window_low = self._get_channel_credit() - (len(body) - offset - size) < self._get_window() // 4
             header = pack(_RECORD_HEADER, size, _CHANNEL_ID, RecordKind.ITEM, message_type, is_window_low)
-            self._send_frame(FrameKind.DATA, header + body[offset : offset + size])
+            flags = _ACKNOWLEDGE_NOW if offset + size < len(body) else 0
+            self._send_window.record_frame(size, time.monotonic())
+            self._send_frame(FrameKind.DATA, header + body[offset : offset + size], flags)
             offset += size
             while self._output:
                 self._wait_for_frames()
@@ -190,6 +196,7 @@ class Link:
             raise ConnectionError("a frame has a wrong checksum")
         del self._input[:end]
         if flags & _FRAME_IS_ARRIVING or acknowledged_count > self._acknowledged_data_count:
+            self._send_window.acknowledge_frames(acknowledged_count - self._acknowledged_data_count, self._receive_time)
             self._progress_time, self._acknowledged_data_count = self._receive_time, acknowledged_count
         self._credit_limit = max(self._credit_limit, credit_limit)
         self._stream_window = max(stream_window, _MIN_STREAM_WINDOW)
