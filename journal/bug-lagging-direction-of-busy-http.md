@@ -19,4 +19,9 @@ are missing (`PacketLoss.ResponsesThatWaitTooLongCostOnlyTheirOwnStatuses`).
 **UA4.** The first trimming shared the eviction's target of 7/8 of the limit, and a model tester showed that it then stopped thousands of flows
 whose state had fitted before. Decoding now stops only if the trimmed state still exceeds the limit. A set of the large flows avoids a scan of all.
 
+**UA10.** The same tester found two more statuses that a lagging server cost. A long poll's age passed for the lag, so the age of the 257th
+request now decides (`Http2.LongPollKeepsItsStatusWhileTheServerLags`). And a ClientHello before the response to its CONNECT ended the HTTP
+analyzer, which now stays until that response (`LateDetection.ConnectHasItsStatusIfTheTunneledBytesPrecedeIt`). In a one-way capture, the
+CONNECT's event therefore comes at the flow's end, like that of any request.
+
 **Tests.** `PacketLoss.LaggingDirectionOfABusyConnectionLosesNoStatus` and `MessagesThatWaitForALaggingDirectionStopNoDecoding`.

@@ -12,6 +12,10 @@
 **UA8.** The first version judged an SMTP line by its first word, and a model tester got a false login from "mail to the team". The arguments
 must fit too.
 
+**UA9.** A model tester showed that connections from before the capture then filled the decoder's state with responses to unreadable
+requests, and that complete connections were stopped for it. Streams open in ascending order, so a response is dropped once the client has
+passed its stream. Such connections are also the first to be stopped (`Http2.ConnectionsThatBeganBeforeTheCaptureCostNoEventOfACompleteOne`).
+
 **Rejected.** Letting SMTP's reply 354 decide. The bytes after a gap wait for 1 s, so the reply to a later DATA precedes them.
 
 **Tests.** `Http2.ResumesAfterALostPreface` and `IsDetectedInAConnectionThatBeganBeforeTheCapture`;

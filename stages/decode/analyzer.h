@@ -84,6 +84,7 @@ struct FlowDescription {
 
   /// `direction` is that of `reassembly`.
   bool has_payload(Direction direction) const { return (flags & (kHasPayload << direction)) != 0; }
+  bool is_two_way() const { return has_payload(kToServer) && has_payload(kToClient); }
   bool has_tunnel_entropy() const { return (flags & kHasTunnelEntropy) != 0; }
   bool has_group_address() const { return identity.server_address[0] >= (identity.ip_version == 4 ? 224 : 255); }
 

@@ -218,7 +218,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     update_flow(summary.flow_index, summary.counters.end_ns, output, [&](FlowDecoder& flow, AnalyzerContext& context) {
       if (record.is_final()) {
         context.final_summary = &summary;
-        flow.stop_analyzer(context);
+        flow.stop_decoding(context);
       }
       flow.complete_record(record, sizes);
     });
@@ -254,16 +254,20 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
 
   /// Frees an eighth of the limit at once, so that the scan of all flows is amortized over that much input.
   void evict_largest_buffers(StageOutput& output) {
-    std::vector<std::pair<size_t, uint32_t>> candidates;
+    std::vector<std::tuple<bool, size_t, uint32_t>> candidates;
     for (uint32_t index = 0; index < flows_.size(); ++index) {
       if (const size_t size = flows_[index].get_buffered_bytes(); size > 0) {
-        candidates.emplace_back(size, index);
+        // Without its start, HTTP/2 lacks its compression tables, and gives few events.
+        const FlowDescription& flow = flows_[index].get_description();
+        candidates.emplace_back(flow.identity.is_midstream != 0 && flow.app_protocol == AppProtocol::kHttp2, size,
+                                index);
       }
     }
     std::ranges::sort(candidates, std::greater());
     uint64_t count = 0;
     for (; buffered_bytes_ > settings_.max_buffered_bytes / 8 * 7; ++count) {
-      update_flow(candidates[count].second, last_payload_ns_, output, std::mem_fn(&FlowDecoder::stop_analyzer));
+      update_flow(std::get<uint32_t>(candidates[count]), last_payload_ns_, output,
+                  std::mem_fn(&FlowDecoder::stop_decoding));
     }
     write_record(output, AnomalyRecord{last_payload_ns_, count}, to_bytes("decode.buffer_evicted"));
   }

@@ -92,6 +92,9 @@ void FlowDecoder::process_gap(Direction direction, uint64_t gap_bytes, AnalyzerC
     set_analyzer<PendingDetection>();
   }
   direction = description_.convert_direction(direction);
+  if (direction == kToClient) {
+    stop_proxy_analyzer(context);
+  }
   if (!visit_analyzer([&](auto& analyzer) { return analyzer.skip(direction, gap_bytes, context); })) {
     stop_analyzer(context);
   }
@@ -99,6 +102,34 @@ void FlowDecoder::process_gap(Direction direction, uint64_t gap_bytes, AnalyzerC
 
 void FlowDecoder::trim_queues(AnalyzerContext& context) {
   visit_analyzer([&](auto& analyzer) { analyzer.trim_queues(context); });
+}
+
+void FlowDecoder::stop_decoding(AnalyzerContext& context) {
+  stop_proxy_analyzer(context);
+  stop_analyzer(context);
+}
+
+void FlowDecoder::keep_proxy_analyzer(Direction direction) {
+  auto* const http = std::get_if<std::unique_ptr<HttpAnalyzer>>(&analyzer_);
+  if (http != nullptr && description_.convert_direction(direction) == kToServer && (*http)->awaits_proxy_response()) {
+    proxy_analyzer_ = std::move(*http);
+    analyzer_ = std::monostate();
+  }
+}
+
+void FlowDecoder::stop_proxy_analyzer(AnalyzerContext& context) {
+  if (proxy_analyzer_) {
+    std::exchange(proxy_analyzer_, nullptr)->finish(context);
+  }
+}
+
+ByteView FlowDecoder::read_proxy_response(ByteView payload, AnalyzerContext& context) {
+  AnalyzerContext proxy_context = context;
+  proxy_context.can_defer = false;
+  if (!proxy_analyzer_->process(kToClient, payload, proxy_context) || !proxy_analyzer_->awaits_proxy_response()) {
+    stop_proxy_analyzer(context);
+  }
+  return proxy_context.tunneled_payload;
 }
 
 void FlowDecoder::stop_analyzer(AnalyzerContext& context) {
@@ -110,7 +141,8 @@ void FlowDecoder::stop_analyzer(AnalyzerContext& context) {
 }
 
 size_t FlowDecoder::get_buffered_bytes() const {
-  return visit_analyzer([](const auto& analyzer) { return sizeof analyzer + analyzer.get_buffered_bytes(); });
+  const auto get_size = [](const auto& analyzer) { return sizeof analyzer + analyzer.get_buffered_bytes(); };
+  return visit_analyzer(get_size) + (proxy_analyzer_ ? get_size(*proxy_analyzer_) : 0);
 }
 
 void FlowDecoder::complete_record(DecodedFlowRecord& record, LargeSizes& sizes) const {
@@ -144,6 +176,10 @@ void FlowDecoder::save(ByteWriter& writer, uint8_t version) const {
       writer(static_cast<int32_t>(analyzer_.index() - 1));
       analyzer.serialize(writer, version);
     });
+    writer(proxy_analyzer_ != nullptr);
+    if (proxy_analyzer_) {
+      proxy_analyzer_->serialize(writer, version);
+    }
   }
 }
 
@@ -174,6 +210,14 @@ void FlowDecoder::load(ByteReader& reader, uint8_t version) {
       throw FormatError("a flow in the snapshot has the unknown analyzer index " + std::to_string(index));
     }
     visit_analyzer([&](auto& analyzer) { analyzer.serialize(reader, version); });
+  }
+  bool has_proxy_analyzer = false;
+  if (is_present && version >= 5) {
+    reader(has_proxy_analyzer);
+  }
+  if (has_proxy_analyzer) {
+    proxy_analyzer_ = std::make_unique<HttpAnalyzer>();
+    proxy_analyzer_->serialize(reader, version);
   }
 }
 
@@ -384,6 +428,7 @@ bool FlowDecoder::accepts_tls(Direction direction) const {
 }
 
 void FlowDecoder::start_tls_analyzer(Direction direction, AnalyzerContext& context) {
+  keep_proxy_analyzer(direction);
   require_analyzer<TlsAnalyzer>(context);
   description_.flags ^= description_.convert_direction(direction) == kToClient ? FlowDescription::kIsReversed : 0;
 }
@@ -419,9 +464,13 @@ void FlowDecoder::analyze(Direction direction, ByteView payload, AnalyzerContext
     decode_dns_message(payload, context);
     return;
   }
+  if (proxy_analyzer_ && description_.convert_direction(direction) == kToClient) [[unlikely]] {
+    payload = read_proxy_response(payload, context);
+  }
   while (!payload.empty() && !visit_analyzer([&](auto& analyzer) {
     return analyzer.process(description_.convert_direction(direction), payload, context);
   })) {
+    keep_proxy_analyzer(direction);
     stop_analyzer(context);
     payload = std::exchange(context.tunneled_payload, {});
     switch_analyzer(direction, payload, true, context);

@@ -34,8 +34,8 @@ class FlowDecoder {
   void process_gap(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);
 
   void trim_queues(AnalyzerContext& context);
-  /// Emits pending events and releases the analyzer's buffers. The flow keeps its protocol.
-  void stop_analyzer(AnalyzerContext& context);
+  /// Emits pending events and releases the analyzers' buffers. The flow keeps its protocol.
+  void stop_decoding(AnalyzerContext& context);
 
   /// Adds what decode knows to `record`, and swaps its directions if the content showed that the client is the server.
   void complete_record(DecodedFlowRecord& record, LargeSizes& sizes) const;
@@ -54,6 +54,12 @@ class FlowDecoder {
   using Analyzer = PointerVariant<PendingDetection, DnsAnalyzer, HttpAnalyzer, LoginAnalyzer, QuicAnalyzer, SshAnalyzer,
                                   TlsAnalyzer, DtlsAnalyzer>;
 
+  void stop_analyzer(AnalyzerContext& context);
+  /// Precedes the end of the analyzer because `direction` starts another protocol.
+  void keep_proxy_analyzer(Direction direction);
+  /// Returns the bytes of `payload` that are for the tunneled protocol's analyzer.
+  ByteView read_proxy_response(ByteView payload, AnalyzerContext& context);
+  void stop_proxy_analyzer(AnalyzerContext& context);
   /// Starts the detection again if `payload` starts an HTTP message. A command or reply of the peer confirms the
   /// protocol.
   void reconsider_protocol(Direction direction, ByteView payload, AnalyzerContext& context);
@@ -95,6 +101,8 @@ class FlowDecoder {
   FlowDescription description_;
   /// Empty for most flows, which only wait for their timeout. A pointer in it is never null.
   Analyzer analyzer_;
+  /// Waits for the response to CONNECT, if the client's tunneled bytes have preceded it in the capture.
+  std::unique_ptr<HttpAnalyzer> proxy_analyzer_;
 };
 
 }  // namespace eagerpipe

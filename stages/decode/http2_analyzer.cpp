@@ -274,12 +274,19 @@ bool Http2Analyzer::process_block(Direction direction, bool& has_reported_login,
   }
   Exchange exchange{std::exchange(side.block_stream_id, 0), side.block_time_ns, direction == kToServer,
                     reader.take_fields()};
+  const uint32_t stream_id = exchange.stream_id;
   // A pushed response has an even stream, and no request from the client.
   if (!exchange.fields.empty() && !side.is_block_promise && exchange.stream_id % 2 == 1) {
     if (exchange.is_request && side.has_loss) {
       append_inferred_boundary(exchange.fields, "request");
     }
     add_exchange(std::move(exchange), context);
+  }
+  // The request of a response that still waits for one of the client's earlier streams was lost or unreadable.
+  last_stream_id_ = direction == kToServer ? std::max(last_stream_id_, stream_id) : last_stream_id_;
+  for (Exchanges& responses = exchanges_[kToClient];
+       !responses.empty() && responses.begin()->first <= last_stream_id_;) {
+    take_exchange(kToClient, responses.begin());
   }
   return true;
 }
@@ -301,12 +308,18 @@ void Http2Analyzer::add_exchange(Exchange exchange, AnalyzerContext& context) {
     return;
   }
   insert_exchange(std::move(exchange));
+  Exchanges& waiting = exchanges_[direction];
+  if (waiting.size() <= kMaxWaitingCount) {
+    return;
+  }
   const Side& server = sides_[kToClient];
-  const bool may_wait_in_vain =
-      (direction == kToClient || lacks_responses_ || server.is_searching || server.has_loss) &&
-      !may_lag(exchanges_[direction].begin()->second.time_ns, context);
-  if (exchanges_[direction].size() > kMaxWaitingCount && (may_wait_in_vain || exchange_bytes_ > kMaxPipelineBytes)) {
-    release_exchange(direction, exchanges_[direction].begin(), context);
+  const bool may_wait_in_vain = direction == kToClient || lacks_responses_ || server.is_searching || server.has_loss;
+  // Long polls are older than any lag, so up to kMaxWaitingCount of them must not count as evidence.
+  const size_t index = context.flow.is_two_way() ? kMaxWaitingCount : 0;
+  if (exchange_bytes_ > kMaxPipelineBytes ||
+      (may_wait_in_vain &&
+       !may_lag(std::next(waiting.begin(), static_cast<ptrdiff_t>(index))->second.time_ns, context))) {
+    release_exchange(direction, waiting.begin(), context);
   }
 }
 

@@ -54,7 +54,7 @@ class Http2Analyzer {
     archive(exchanges);
     if (version >= 5) {
       archive(sides_[kToServer].has_loss, sides_[kToClient].has_loss, first_acknowledgment_number_,
-              cancelled_stream_ids_);
+              cancelled_stream_ids_, last_stream_id_);
     }
     if constexpr (Archive::is_loading::value) {
       std::ranges::for_each(exchanges, [this](Exchange& exchange) { insert_exchange(std::move(exchange)); });
@@ -115,6 +115,8 @@ class Http2Analyzer {
   size_t exchange_bytes_ = 0;
   /// The waiting requests that the client has reset.
   std::set<uint32_t> cancelled_stream_ids_;
+  /// The highest stream for which the client has sent a header block.
+  uint32_t last_stream_id_ = 0;
   int64_t first_acknowledgment_number_ = TcpPositionRecord::kUnknown;
   /// Of the current payload, so no part of a snapshot: the client has received bytes that the capture lacks.
   bool lacks_responses_ = false;

@@ -22,6 +22,7 @@ class HttpAnalyzer : public AnalyzerDefaults {
   void finish(AnalyzerContext& context);
   bool accepts_tls(Direction direction) const;
   size_t get_buffered_bytes() const;
+  bool awaits_proxy_response() const { return has_connect_request_ && matcher_.has_waiting_request(); }
 
   template <class Archive>
   void serialize(Archive& archive, uint8_t version) {

@@ -96,6 +96,7 @@ class HttpMatcher {
   void trim_queues(AnalyzerContext& context);
   void finish(const Ending& ending, AnalyzerContext& context);
 
+  bool has_waiting_request() const { return !requests_.empty(); }
   bool has_waiting_response() const { return !responses_.empty(); }
   /// The kind of the request that the last added response answers, if that is known yet.
   RequestKind get_answered_request_kind() const { return answered_request_kind_; }

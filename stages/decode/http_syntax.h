@@ -28,8 +28,7 @@ inline bool may_lag(int64_t time_ns, const AnalyzerContext& context) {
   constexpr int64_t kMaxLagNs = 1'000'000'000;
   // Every message of a one-way capture waits this long in vain. dumpcap writes batches of half as long.
   constexpr int64_t kMaxOneWayLagNs = 500'000'000;
-  const bool is_two_way = context.flow.has_payload(kToServer) && context.flow.has_payload(kToClient);
-  return get_elapsed_ns(time_ns, context.time_ns) < (is_two_way ? kMaxLagNs : kMaxOneWayLagNs);
+  return get_elapsed_ns(time_ns, context.time_ns) < (context.flow.is_two_way() ? kMaxLagNs : kMaxOneWayLagNs);
 }
 
 inline void append_inferred_boundary(Bytes& fields, ListedName<kInferredBoundaryNames> message_name) {

@@ -257,5 +257,48 @@ TEST(Http2, IsDetectedInAConnectionThatBeganBeforeTheCapture) {
   }
 }
 
+TEST(Http2, ConnectionsThatBeganBeforeTheCaptureCostNoEventOfACompleteOne) {
+  for (const bool has_requests : {true, false}) {
+    RecordScript script;
+    const uint32_t complete_flow = script.start_flow(make_identity(kTcp, 80));
+    const std::string long_path = "\4" + encode_hpack_integer(0, 0x7f, 30'000) + std::string(30'000, '/');
+    script.add_payload(complete_flow, kToServer, make_preface() + make_headers(1, "\x82" + long_path));
+    for (uint16_t port = 1000; port < 1010; ++port) {
+      FlowIdentity identity = make_identity(kTcp, port);
+      identity.is_midstream = 1;
+      const uint32_t flow = script.start_flow(identity);
+      for (uint32_t stream_id = 1; stream_id < 100; stream_id += 2) {
+        if (has_requests) {
+          script.add_payload(flow, kToServer, make_headers(stream_id, "\x83\xc5"));
+        }
+        script.add_payload(flow, kToClient, make_headers(stream_id, "\x88"));
+      }
+    }
+    script.add_payload(complete_flow, kToServer, make_get(3, "/3"));
+    script.end_flow(complete_flow);
+    const Events events = AnalysisPipeline({.decode = {{"max_buffered_bytes", 250'000}}}).run(script);
+    EXPECT_EQ(select_events(events, "http").size(), 2U) << has_requests;
+    const nlohmann::json anomalies = collect_values(events, "anomaly", "/anomaly/event");
+    EXPECT_EQ(std::count(anomalies.begin(), anomalies.end(), "decode.buffer_evicted") == 0, has_requests);
+  }
+}
+
+TEST(Http2, LongPollKeepsItsStatusWhileTheServerLags) {
+  testing::FlowScript flow(kTcp, 80);
+  flow.send(kToServer, make_preface() + make_get(1, "/poll"));
+  flow.send(kToClient, make_settings());
+  flow.time_us += 2'000'000;
+  for (uint32_t stream_id = 3; stream_id < 600; stream_id += 2) {
+    flow.send(kToServer, make_get(stream_id, "/"));
+    const size_t index = flow.send(kToClient, make_headers(stream_id, "\x88"));
+    flow.frames[index].time_us += 700'000;
+  }
+  flow.time_us += 700'000;
+  flow.send(kToClient, make_headers(1, "\x8d"));
+  std::ranges::stable_sort(flow.frames, {}, &testing::TimedFrame::time_us);
+  EXPECT_EQ(list_exchanges(testing::analyze_capture(testing::encode_pcap(flow.frames))).back(),
+            R"(["/poll", 404])"_json);
+}
+
 }  // namespace
 }  // namespace eagerpipe

@@ -331,5 +331,29 @@ TEST(LateDetection, FindsASecondClientHelloAfterALostFirstOne) {
   EXPECT_TRUE(select_events(decode_flow(make_identity(kTcp, 443), {finished}), "anomaly").empty());
 }
 
+TEST(LateDetection, ConnectHasItsStatusIfTheTunneledBytesPrecedeIt) {
+  const std::string request = make_request("CONNECT a.test:443");
+  for (const auto& [event_type, client_bytes, server_bytes] :
+       std::vector<std::array<std::string, 3>>{{"tls", make_tls_record(make_client_hello("a.test")), ""},
+                                               {"ssh", "SSH-2.0-Client\r\n", "SSH-2.0-Server\r\n"}}) {
+    for (const bool has_response : {true, false}) {
+      const auto analyze_tunnel = [&, client = client_bytes, server = server_bytes](bool is_lagging) {
+        testing::FlowScript flow(kTcp, 3128);
+        flow.send(kToServer, request);
+        const size_t index = flow.send(kToClient, has_response ? make_response(200, "") : "");
+        flow.send(kToServer, client);
+        flow.send(kToClient, server);
+        std::swap(flow.frames[index], flow.frames[index + (is_lagging ? 1 : 0)]);
+        return testing::analyze_capture(testing::encode_pcap(flow.close()));
+      };
+      const Events events = analyze_tunnel(true);
+      EXPECT_EQ(list_exchanges(events).at(0)[1], has_response ? "200"_json : "null"_json) << event_type;
+      ASSERT_EQ(select_events(events, event_type).size(), 1U) << event_type;
+      EXPECT_EQ(collect_values(events, event_type, "/" + event_type),
+                collect_values(analyze_tunnel(false), event_type, "/" + event_type));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace eagerpipe
