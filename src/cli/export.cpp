@@ -92,7 +92,7 @@ void run_export(const ExportCommandOptions& options) {
   ExportOptions exporter = options.exporter;
   // A tenant's credential can neither see nor use an administrator's consumers.
   exporter.credential_kind = has_admin_credential(config) ? CredentialKind::kAdmin : CredentialKind::kConsumer;
-  const ClusterMap map = ClusterConnection(config, exporter.credential_kind, exporter.timeout).wait_for_map();
+  const ClusterMap map = ClusterConnection(config, exporter.credential_kind, exporter.timeout).wait_for_current_map();
   exporter.initial_map = std::make_shared<ClusterMap>(map);
   const ExportSources sources = list_sources(options.destination, map.cluster_id);
   ConsumerInfo consumer = select_consumer(options, config, map, sources);

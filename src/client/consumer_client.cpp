@@ -39,7 +39,8 @@ void send_cursors(Link& link, const std::vector<PartitionCursor>& cursors) {
 class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandler {
  public:
   SinkLink(ConsumerClient& client, ShardId shard)
-      : incarnation(client.map_.get().nodes[shard.node].incarnation),
+      : node_name(client.map_.get().nodes[shard.node].name),
+        incarnation(client.map_.get().nodes[shard.node].incarnation),
         link(connect_to_shard(client.transport_, client.map_.get(), shard, Service::kConsumer, *this)),
         read_task(client.loop_, [this] { read_items(); }),
         client_(client),
@@ -47,6 +48,7 @@ class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandl
     link->send(client.options_.subscription);
   }
 
+  std::string node_name;
   uint64_t incarnation;
   std::unique_ptr<Link> link;
   Task read_task;
@@ -264,8 +266,8 @@ void ConsumerClient::assign_partitions() {
   }
   for (auto entry = links_.begin(); entry != links_.end();) {
     const auto& [shard, link] = *entry++;
-    if (const NodeInfo& node = map.nodes[shard.node]; !node.is_running() || node.incarnation != link->incarnation) {
-      drop_link(shard, fmt::format("{} has stopped", node.name));
+    if (!map.is_incarnation_running(shard.node, link->incarnation)) {
+      drop_link(shard, fmt::format("{} has stopped", link->node_name));
     }
   }
   std::map<ShardId, std::vector<PartitionId>> requests;

@@ -215,6 +215,10 @@ struct ClusterMap {
 
   /// Whether the partitions of any role are assigned.
   bool has_holders() const;
+  /// `node` may be from a later map, as after a restore from a backup.
+  bool is_incarnation_running(NodeId node, uint64_t incarnation) const {
+    return node < nodes.size() && nodes[node].is_running() && nodes[node].incarnation == incarnation;
+  }
   /// kNoNode if no node has that incarnation.
   NodeId find_incarnation(uint64_t incarnation) const;
   /// Whether enough other nodes of its role are up to take over all work of `node`.

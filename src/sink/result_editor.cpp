@@ -10,10 +10,12 @@ namespace {
 
 constexpr size_t kFragmentBytes = 64U << 10;
 
-std::string describe_bypass(const ChunkInfo& chunk, const StageBypass& bypass) {
+std::string describe_bypass(const ChunkInfo& chunk, const StageBypass& bypass, bool has_earlier_pieces) {
   if (bypass.kind == StageBypass::Kind::kAbort) {
-    return fmt::format("the stream was aborted at offset {}; its remaining chunks and open flows are discarded",
-                       chunk.offset);
+    return fmt::format(
+        "the stream was aborted at offset {}; its remaining chunks and open flows are discarded{}", chunk.offset,
+        has_earlier_pieces ? "; the other events with this sequence are from a discarded chunk, so a rerun repeats them"
+                           : "");
   }
   return fmt::format(
       "chunk {} ({} bytes at offset {}) made a stage fail and is quarantined; stage {} failed without its packets too, "
@@ -105,6 +107,7 @@ bool ResultEditor::begin_result(const ChunkBegin& begin) {
       has_bypass || (has_pieces(begin.chunk.sequence) && pieces_->byte_count == stream_.prefix.get_end_offset());
   // Stored pieces have fewer lines than bytes, so no line key repeats.
   event_index_ = writer_.get_other_variant_bytes(begin.chunk, follows_pieces);
+  const bool has_earlier_pieces = event_index_ > 0;
   if (has_pieces(begin.chunk.sequence) && pieces_->byte_count == event_index_) {
     event_index_ = pieces_->next_event_index;
   }
@@ -124,7 +127,7 @@ bool ResultEditor::begin_result(const ChunkBegin& begin) {
   }
   if (has_bypass) {
     for_each_line(to_bytes(format_error_result(stream_.info, begin.chunk, writer_.get_pipeline_version(),
-                                               describe_bypass(begin.chunk, begin.bypass))),
+                                               describe_bypass(begin.chunk, begin.bypass, has_earlier_pieces))),
                   std::bind_front(&ResultEditor::handle_line, this));
   }
   return is_new;

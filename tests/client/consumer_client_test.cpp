@@ -1,5 +1,7 @@
 #include "client/consumer_client.h"
 
+#include <gmock/gmock.h>
+
 #include "tests/client/client_fixture.h"
 
 namespace eagerpipe {
@@ -78,6 +80,19 @@ TEST_F(ConsumerClientTest, NamedReaderRecordsTheIndexesBeforeItsFirstResult) {
   send_result(0, *channel, 1'000'000, "b\n");
   send_result(0, *channel, 1'000'000, "b\n");
   EXPECT_EQ(delivered, "a\nb\n");
+}
+
+TEST_F(ConsumerClientTest, LeavesANodeThatARestoredMapLacks) {
+  const auto first_channel = accept_subscription(0, 0);
+  set_primary(1);
+  const auto second_channel = accept_subscription(1, 0);
+  auto restored = std::make_shared<ClusterMap>(map.get());
+  ++restored->version;
+  restored->nodes.pop_back();
+  restored->sink_partitions[0].holders[0].shard.node = 0;
+  map.update(std::move(restored));
+  EXPECT_EQ(take_message<ReadPartitions>(servers[0].messages).cursors.size(), 1);
+  EXPECT_THAT(consumer.get_last_error(), testing::EndsWith("has stopped"));
 }
 
 TEST_F(ConsumerClientTest, RepeatsUnconfirmedCommitAfterLinkLoss) {

@@ -11,6 +11,7 @@ from typing import Any
 import pytest
 from conftest import BUILD_DIRECTORY, TIMEOUT_S, Cluster, ExitCode, parse_lines, run_eagerpipe, wait_until
 from export_destinations import Database, read_exported_files, start_database
+from numbered_packets import build_capture, make_names
 from stream_results import SMALL_CLUSTER, analyze, generate_capture, get_chunks, group_by_stream
 from test_stored_data import count_unread_bytes
 
@@ -243,6 +244,33 @@ def test_line_larger_than_the_sinks_log_outlasts_a_new_consumer_name(start_clust
 
     expected = analyze(path, "--config", cluster.directory.with_suffix(".toml"))
     assert wait_until(export_retained_pieces, "the line is exported", TIMEOUT_S) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an abort cannot withdraw delivered pieces")
+def test_rerun_after_an_abort_within_a_result_repeats_no_event(start_cluster, tmp_path):
+    # The capture is one chunk, whose result exceeds the sink's log.
+    cluster = start_cluster(f"{SMALL_CLUSTER}log_limit_bytes = {8 << 20}\n")
+    cluster.run("consumer", "create", "archive")
+    names, destination = make_names("q", 18_000), tmp_path / "output"
+    (tmp_path / "capture").write_bytes(build_capture(names))
+    send = ("send", "--chunk-bytes", 2_000_000, tmp_path / "capture")
+    cluster.run(*send)
+    wait_until(lambda: count_unread_bytes(cluster, "archive") > 0, "the sink has the first piece")
+    cluster.run("stream", "abort", "capture")
+
+    def export_until_end_count(end_count: int) -> list[Any]:
+        export_once(cluster, destination)
+        events = read_exported_files(destination)
+        return events if sum(event["chunk"]["is_last"] for event in events if "chunk" in event) == end_count else []
+
+    events = wait_until(lambda: export_until_end_count(1), "the aborted generation has ended")
+    assert events[-2]["error"]["message"].endswith("so a rerun repeats them")
+    cluster.run(*send)
+    events = wait_until(lambda: export_until_end_count(2), "the rerun has ended")
+    queries = [event["dns"]["rrname"] for event in events if "dns" in event]
+    assert set(queries) == set(names)
+    if len(queries) > len(names):
+        pytest.fail("the events of the pieces are repeated")
 
 
 def test_up_gives_the_client_file_of_the_first_release_access_to_its_consumers(start_cluster, tmp_path):
