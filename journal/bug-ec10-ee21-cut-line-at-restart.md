@@ -8,10 +8,15 @@
 
 **Cost.** The state is as large as that start until the line ends. A directory's state has format 3.
 
-**Open.** The libraries and `results` have no storage of their own, so they still report such a line as lost. Withholding the
-commit instead would stop the stream for good. With cursors alone no fix is possible: the line exceeds the sink, ingress releases its
-chunk once the result is complete, and the reader that had the start is gone. The [positions in a library's cursors](bug-ee19-repeats-after-recovery.md)
-could carry the start, but it has over 10 MB with the default log, or 1.7 million entries that each caller would store after every result.
+**Open.** The libraries and `results` have no storage of their own, so they still report such a line as lost.
+
+**No fix with small cursors is possible.** Take an incompressible line of L bytes and a sink that holds C. The sink accepts the end only after it has deleted L - C bytes, so
+withholding the commit stops the stream for good. Ingress releases the chunk once the result is complete. If the reader dies then, those bytes exist only in what its caller has stored,
+which is the cursors. So the cursors must have L - C bytes, or the line is lost. Rereading the first pieces does not help, because a line is cut only when the sink must delete them.
+
+**Rejected after a measurement.** The [words in a library's cursors](bug-ee19-repeats-after-recovery.md) could carry the start. For 64 MiB, encoding them in Python and writing them as JSON took 11 million entries,
+3 GB of memory, 342 MB of text and 8 s. The caller would store that after every result until the line ends, and with the default log a line is cut at 10 to 320 MB. A reader that never restarts would then run out of
+memory on every attempt, which is worse than one reported line.
 
 **Tests.** `test_line_larger_than_the_sinks_log_outlasts_restarts_of_its_exporter`;
 `PiecesKnownIssue.ReaderWithOnlyItsCursorGetsTheRestOfACutLine` is expected to fail.

@@ -18,6 +18,10 @@ The sink likewise numbers a result above the pieces that it follows. The positio
 **Rejected.** Generations from the clock after every start from disks: each restart would end all open streams and split their
 flows. Detecting copied files by inode and birth time: it misses snapshots, and takes a move to new disks for a restore.
 
+**Failed attempt.** Only new generations started at the seconds between the cluster's creation and its last start from disks; open streams continued. The expected failure passed.
+But every ordinary restart then gave a new file another generation than `analyze` and the protocol of 0.2.0 do, and all four cases of `test_continues_from_stored_data`
+failed. The tap also infers recoveries from multiples of 1,000,000 in a generation, and a name can use more than one generation per second. It was reverted.
+
 **Open.** `results` and the libraries deliver the sink's bytes. A destination remembers 8 ended streams per partition.
 
 **Tests.** `test_restore_repeats_no_line_key`, `RestoreProperty`, `LineKeys`.
