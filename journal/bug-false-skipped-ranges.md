@@ -8,6 +8,9 @@
 
 **Fix.** The entry and the header of a stream's first result on a primary have the index of the partition's last start. Every filter passes such a result, or its deletion, before the later ones. A range is recorded only if it includes that index, or precedes a recovery's notice.
 
+That missed a reader that starts at its consumer's committed cursor, which undid a part of [QE1](bug-qe1-named-reader-skips-later-disks.md) until a review of the change found it. Its first result now
+always ends a range.
+
 **Rejected.** The map's start index alone is wrong for a backlog from before the last start. Dropping the smallest range drops a short run that was restored by mistake, which is the
 usual case. A log entry per start takes 256 bytes in every partition.
 
@@ -17,4 +20,4 @@ usual case. A log entry per start takes 256 bytes in every partition.
 `NoticesOfAnIdleProducerMoveNoStreamToTheSlowOneOfTwoNodes` (76% for 80%; in another version, a stall of 4.3 s for 3.5) fail. They pass again because their clusters never restart, and so send the same bytes as
 before. Load control meets those limits only narrowly.
 
-**Tests.** `OtherEntriesBetweenResultsDisplaceNoSkippedRange`, and its namesake for Python.
+**Tests.** `OtherEntriesBetweenResultsDisplaceNoSkippedRange`, its namesake for Python, and `ReaderThatStartsAtItsCommittedCursorRecordsTheIndexesBeforeIt`.

@@ -125,7 +125,7 @@ struct ResultHeader {
   /// `sequence`, but never with the same origin too (I15).
   uint64_t origin_id = 0;
   /// The index at which the partition had last started from its disks when it stored this result. It may be 0 unless
-  /// this is the stream's first result since then.
+  /// this is the stream's first result since then. It is the result's own index if the sink has skipped earlier ones.
   uint64_t start_index = 0;
 
   template <class Archive>

@@ -23,6 +23,14 @@ constexpr Duration kActiveReadTimeout = 2s;
 
 }  // namespace
 
+ResultHeader Subscription::Reader::take_header(const ResultPartition& partition, const ResultRecord& result) {
+  ResultHeader header = partition.describe_result(result);
+  if (std::exchange(has_passed_results, false)) {
+    header.start_index = result.index;
+  }
+  return header;
+}
+
 Subscription::Subscription(Sink& sink, uint64_t id, std::unique_ptr<Link> link)
     : sink_(sink),
       id_(id),
@@ -159,6 +167,7 @@ void Subscription::start_reading(const PartitionCursor& cursor) {
       index > std::max(reader.position, reader.rolled_back_index)) {
     const bool is_rolled_back = request_.accepts_missing_results && partition->is_rolled_back(request_.tenant, index);
     reader.rolled_back_index = is_rolled_back ? index : 0;
+    reader.has_passed_results = committed_index > cursor.index;
     reader.position =
         is_rolled_back && request_.rereads_after_rollback ? std::max(reader.position, committed_index) : index;
   }
@@ -248,7 +257,7 @@ void Subscription::handle_new_result(PartitionId partition, const ResultRecord& 
   // A reader that is not queued has passed every earlier result and gap.
   EAGERPIPE_CHECK(reader->second.position < result.index && !reader->second.catch_up_index);
   reader->second.position = result.index;
-  auto transfer = std::make_unique<Transfer>(sink_.find_partition(partition)->describe_result(result));
+  auto transfer = std::make_unique<Transfer>(reader->second.take_header(*sink_.find_partition(partition), result));
   transfer->read_offset = result.byte_count;
   transfer->bytes = sink_.get_context().pool.retain(Reserve::kOutput, cached_payload);
   transfers_.push_back(std::move(transfer));
@@ -452,7 +461,7 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultParti
   }
   auto transfer = std::make_unique<Transfer>(ResultHeader{.cursor = {id, index}});
   if (is_result) {
-    transfer->header = partition.describe_result(*result);
+    transfer->header = reader.take_header(partition, *result);
     missing = request_.accepts_missing_results ? partition.find_lost_results(*result) : std::nullopt;
   }
   if (missing) {

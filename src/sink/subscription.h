@@ -50,6 +50,10 @@ class Subscription final : LinkHandler, SenderHandler {
     bool is_queued = false;
     /// Unless it is 0, the consumer's cursor, which is of results that the partition lacks. It has not been told.
     EntryIndex rolled_back_index = 0;
+    /// The consumer's committed cursor has moved it, perhaps past a start from disks. Its next result says so.
+    bool has_passed_results = false;
+
+    ResultHeader take_header(const ResultPartition& partition, const ResultRecord& result);
   };
 
   /// A result that is being read. Those behind the first are read ahead, and wait in `bytes`.

@@ -190,6 +190,18 @@ TEST_F(MissingResultsTest, OtherEntriesBetweenResultsDisplaceNoSkippedRange) {
   EXPECT_TRUE(ranges[1].includes_index(second_start_index));
 }
 
+TEST_F(MissingResultsTest, ReaderThatStartsAtItsCommittedCursorRecordsTheIndexesBeforeIt) {
+  start_from_disks(1000);
+  store_results(0, 1);
+  consume_results();
+  const RecordingReader& reader = read_retained_results({.subscription = {kConsumerId, "acme"}});
+  store_results(1, 3);
+  ASSERT_TRUE(wait_until([&] { return reader.headers.size() == 2; }));
+  const SkippedRanges& ranges = reader.client.get_skipped_ranges(0);
+  ASSERT_EQ(ranges.size(), 1);
+  EXPECT_TRUE(ranges[0].includes_index(500));
+}
+
 TEST_F(MissingResultsTest, CursorFromAfterABackupReleasesResultsIfItsClientGetsNoNotice) {
   store_results(0, 3);
   start_from_disks(1000);
