@@ -10,4 +10,4 @@
 
 **Cost.** A start waits for the next confirmation, which comes every 200 ms.
 
-**Test.** `ClusterConnectionTest`.
+**Test.** `CurrentMapTest`.

@@ -9,7 +9,7 @@
 #include "cli/common_options.h"
 #include "cli/stop_flag.h"
 #include "cli/tenant_options.h"
-#include "client/cluster_connection.h"
+#include "client/result_reader.h"
 #include "export/exporter.h"
 
 namespace eagerpipe {
@@ -92,7 +92,8 @@ void run_export(const ExportCommandOptions& options) {
   ExportOptions exporter = options.exporter;
   // A tenant's credential can neither see nor use an administrator's consumers.
   exporter.credential_kind = has_admin_credential(config) ? CredentialKind::kAdmin : CredentialKind::kConsumer;
-  const ClusterMap map = ClusterConnection(config, exporter.credential_kind, exporter.timeout).wait_for_current_map();
+  const ClusterMap map =
+      wait_for_current_map(*std::make_unique<ClusterConnection>(config, exporter.credential_kind, exporter.timeout));
   exporter.initial_map = std::make_shared<ClusterMap>(map);
   const ExportSources sources = list_sources(options.destination, map.cluster_id);
   ConsumerInfo consumer = select_consumer(options, config, map, sources);

@@ -82,17 +82,6 @@ const ClusterMap& ClusterConnection::wait_for_map() {
   return map_.get();
 }
 
-const ClusterMap& ClusterConnection::wait_for_current_map(Duration max_wait) {
-  wait_for_map();
-  const TimePoint deadline = loop_.get_time() + max_wait;
-  Timer poll_timer(loop_, [this] { stop(); });
-  poll_timer.start_periodic(10ms);
-  while (!map_client_.has_confirmation() && loop_.get_time() < deadline) {
-    run();
-  }
-  return map_.get();
-}
-
 void ClusterConnection::fail(std::exception_ptr failure) {
   if (!failure_) {
     failure_ = std::move(failure);

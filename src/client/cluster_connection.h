@@ -26,9 +26,6 @@ class ClusterConnection {
   void check_no_failure() const;
   /// Runs the loop until the map is known.
   const ClusterMap& wait_for_map();
-  /// A node that is cut off has an old map. This also waits until a source confirms the map, for up to `max_wait`,
-  /// because none does without a leader.
-  const ClusterMap& wait_for_current_map(Duration max_wait = 3s);
   void stop() { loop_.stop(); }
   void fail(std::exception_ptr failure);
   void fail(ExitCode exit_code, const std::string& message) {

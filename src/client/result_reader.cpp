@@ -31,6 +31,18 @@ CredentialKind get_reader_kind(const ClientConfig& config, const std::string& te
   return needs_admin ? CredentialKind::kAdmin : CredentialKind::kConsumer;
 }
 
+const ClusterMap& wait_for_current_map(ClusterConnection& connection, Duration max_wait) {
+  connection.wait_for_map();
+  EventLoop& loop = connection.get_loop();
+  const TimePoint deadline = loop.get_time() + max_wait;
+  Timer poll_timer(loop, [&] { connection.stop(); });
+  poll_timer.start_periodic(10ms);
+  while (connection.get_map().get_confirmation_time() == TimePoint() && loop.get_time() < deadline) {
+    connection.run();
+  }
+  return connection.get_map().get();
+}
+
 std::string describe_missing_results(const ResultsMissing& missing) {
   const StreamInfo& stream = missing.stream;
   switch (missing.cause) {

@@ -14,6 +14,10 @@ namespace eagerpipe {
 /// The kind of credential that reads `tenant`, which is empty for all.
 CredentialKind get_reader_kind(const ClientConfig& config, const std::string& tenant);
 
+/// Returns a map in which to look a consumer up. A node that is cut off has an old one, so it waits until a source
+/// confirms the map. Without a leader none does, and it returns the newest after `max_wait`.
+const ClusterMap& wait_for_current_map(ClusterConnection& connection, Duration max_wait = 3s);
+
 /// A sentence for the user.
 std::string describe_missing_results(const ResultsMissing& missing);
 

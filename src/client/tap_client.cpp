@@ -125,7 +125,8 @@ TapClient::IngressLink& TapClient::get_link(ShardId shard) {
 
 void TapClient::follow_map() {
   std::erase_if(links_, [this](const auto& entry) {
-    return !map_.get().is_incarnation_running(entry.first.node, entry.second->incarnation);
+    const NodeInfo& node = map_.get().nodes[entry.first.node];
+    return !node.is_running() || node.incarnation != entry.second->incarnation;
   });
   for (TapStream* stream : streams_) {
     stream->follow_map();

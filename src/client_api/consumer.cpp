@@ -208,7 +208,7 @@ Consumer::Consumer(const ClientOptions& options, const std::string& name, const 
   const bool is_administrator = !name.empty() && config.credentials.contains(CredentialKind::kAdmin);
   auto connection = std::make_unique<ClusterConnection>(
       config, is_administrator ? CredentialKind::kAdmin : get_reader_kind(config, config.tenant), timeout);
-  const ClusterMap& map = name.empty() ? connection->wait_for_map() : connection->wait_for_current_map();
+  const ClusterMap& map = name.empty() ? connection->wait_for_map() : wait_for_current_map(*connection);
   Subscribe subscription = find_subscription(map, name, config.tenant);
   subscription.ignores_committed_cursors = start == Start::kAfterGivenCursors;
   if (subscription.tenant.empty()) {

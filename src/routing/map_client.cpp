@@ -172,7 +172,7 @@ void MapClient::on_message(MessageType type, ByteView body) {
   } else {
     unconfirmed_source_count_ = 0;
     if (!body.empty()) {
-      has_confirmation_ = true;
+      view_.set_confirmation_time(loop_.get_time());
       check_lineage(decode<ConfirmedLineage>(body));
     }
   }

@@ -34,8 +34,6 @@ class MapClient : private LinkHandler {
 
   /// When any part of a message last arrived from a source.
   TimePoint get_input_time() const { return link_ == nullptr ? TimePoint() : link_->get_input_time(); }
-  /// Whether any source has confirmed that it had sent the leader's map.
-  bool has_confirmation() const { return has_confirmation_; }
   /// Whether a leader has confirmed another lineage with data. The view cannot follow it, so the owner needs a new one.
   bool is_lineage_replaced() const { return is_lineage_replaced_; }
   /// Whether the last confirmation was of another lineage without data, which the view's own may still replace.
@@ -69,7 +67,6 @@ class MapClient : private LinkHandler {
   /// The sources that have connected since the last confirmation.
   size_t unconfirmed_source_count_ = 0;
   bool has_answered_ = false;
-  bool has_confirmation_ = false;
   bool is_cluster_empty_ = false;
   bool is_lineage_replaced_ = false;
   /// Starts the next attempt. That replaces the source, if it does not confirm in time that it follows a controller.

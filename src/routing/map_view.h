@@ -30,7 +30,8 @@ class MapView {
   const ClusterMap& get() const { return *map_; }
   const std::shared_ptr<const ClusterMap>& get_shared() const { return map_; }
 
-  /// On a node: a leading controller has had no newer map at some moment after this time.
+  /// On a node: a leading controller has had no newer map at some moment after this time. On a client: when a
+  /// source last said that its map was current.
   TimePoint get_confirmation_time() const { return confirmation_time_; }
   void set_confirmation_time(TimePoint time) { confirmation_time_ = time; }
 

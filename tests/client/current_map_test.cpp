@@ -1,7 +1,6 @@
-#include "client/cluster_connection.h"
-
 #include <gtest/gtest.h>
 
+#include "client/result_reader.h"
 #include "routing/map_server.h"
 #include "tests/runtime/real_loop.h"
 
@@ -29,7 +28,7 @@ struct MapSource {
   Timer confirmation_timer;
 };
 
-class ClusterConnectionTest : public testing::Test {
+class CurrentMapTest : public testing::Test {
  protected:
   ClusterMap make_map(uint64_t version) const {
     return {.version = version,
@@ -44,13 +43,13 @@ class ClusterConnectionTest : public testing::Test {
   MapSource stale_seed_{connection_.get_loop(), seed_.address, make_map(1), false};
 };
 
-TEST_F(ClusterConnectionTest, CurrentMapIsNotThatOfASeedWithoutALeader) {
+TEST_F(CurrentMapTest, IsNotThatOfASeedWithoutALeader) {
   MapSource sink(connection_.get_loop(), sink_.address, make_map(2), true);
-  EXPECT_EQ(connection_.wait_for_current_map(1min).version, 2);
+  EXPECT_EQ(wait_for_current_map(connection_, 1min).version, 2);
 }
 
-TEST_F(ClusterConnectionTest, ClusterWithoutALeaderGivesItsNewestMap) {
-  EXPECT_EQ(connection_.wait_for_current_map(100ms).version, 1);
+TEST_F(CurrentMapTest, ClusterWithoutALeaderGivesItsNewestMap) {
+  EXPECT_EQ(wait_for_current_map(connection_, 100ms).version, 1);
 }
 
 }  // namespace
