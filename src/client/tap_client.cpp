@@ -125,8 +125,7 @@ TapClient::IngressLink& TapClient::get_link(ShardId shard) {
 
 void TapClient::follow_map() {
   std::erase_if(links_, [this](const auto& entry) {
-    const NodeInfo& node = map_.get().nodes[entry.first.node];
-    return !node.is_running() || node.incarnation != entry.second->incarnation;
+    return !map_.get().is_incarnation_running(entry.first.node, entry.second->incarnation);
   });
   for (TapStream* stream : streams_) {
     stream->follow_map();
