@@ -8,4 +8,8 @@
 
 **Fix.** Unless its partition has had a recovery, it waits for its next chunk or its close.
 
-**Tests.** `IngressRestartTest.IdleStreamTakesNoStageMemoryUntilItsNextChunk` and `IdleStreamCanBeClosed`.
+The lasting refusal had a second cause, which 0.2.0 has too: a stage sheds state only down to its limit, but admits input again only below 7/8 of it.
+Idle streams could stay in between for good. They are now shed down to 7/8.
+
+**Tests.** `IngressRestartTest.IdleStreamTakesNoStageMemoryUntilItsNextChunk` and `IdleStreamCanBeClosed`;
+`test_idle_streams_below_the_state_limit_do_not_stop_another`.

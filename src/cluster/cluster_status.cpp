@@ -211,9 +211,14 @@ class HealthChecker {
   void check_holders_without_leader() {
     for (const json& node : snapshot_.summary["nodes"]) {
       const json* status = snapshot_.find_status(node["name"]);
-      if (is_running(node) && node["copy_count"] > 0 && (status == nullptr || (*status)["node_id"].is_null())) {
-        report(ExitCode::kUnavailable, "the partitions of node {} are not served until a controller leads",
-               node["name"].get<std::string>());
+      if (!is_running(node) || node["copy_count"] == 0) {
+        continue;
+      }
+      const std::string name = node["name"];
+      if (status == nullptr || (*status)["node_id"].is_null()) {
+        report(ExitCode::kUnavailable, "the partitions of node {} are not served until a controller leads", name);
+      } else if (const double count = sum_node_shards(*status, "log", "stalled_partition_count"); count > 0) {
+        report(ExitCode::kUnavailable, "{} partitions of node {} wait for their other holder", count, name);
       }
     }
   }

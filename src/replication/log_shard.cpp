@@ -130,12 +130,16 @@ class MappedLogShard final : public LogShard {
 
   nlohmann::json get_status() const override {
     size_t acquired_count = 0;
+    size_t stalled_count = 0;
     size_t copy_count = 0;
     size_t incomplete_count = 0;
     size_t entry_count = 0;
     for (size_t partition = 0; partition < get_assignments().size(); ++partition) {
       const PartitionCopy& copy = store_.get_partition(partition);
-      acquired_count += primary_->is_acquired(partition) ? 1 : 0;
+      if (primary_->is_acquired(partition)) {
+        ++acquired_count;
+        stalled_count += primary_->is_follower_stalled(partition, kLoadControl.holder_stall_delay) ? 1 : 0;
+      }
       copy_count += copy.header != CopyHeader{} ? 1 : 0;
       incomplete_count += copy.has_holes() ? 1 : 0;
       entry_count += copy.get_entry_count();
@@ -153,6 +157,7 @@ class MappedLogShard final : public LogShard {
             {"entry_count", entry_count},
             {"partition_count", copy_count},
             {"primary_partition_count", acquired_count},
+            {"stalled_partition_count", stalled_count},
             {"incomplete_partition_count", incomplete_count},
             {"disk_error", describe_disk_error()}};
   }

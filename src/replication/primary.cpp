@@ -165,7 +165,7 @@ Duration Primary::get_replication_queue_delay(PartitionId partition) const {
   return delay;
 }
 
-bool Primary::is_follower_stalled(PartitionId partition, Duration min_duration) {
+bool Primary::is_follower_stalled(PartitionId partition, Duration min_duration) const {
   const auto& replicas = partitions_[partition].replicas;
   return replicas.empty() || std::ranges::any_of(replicas, [&](const Replica& replica) {
            return !replica.is_writable() && context_.loop.get_time() - replica.link->get_writable_time() > min_duration;

@@ -44,7 +44,7 @@ class Primary final : private FollowerLinkHandler {
   void set_space_claim(PartitionId partition, const SpaceClaim& claim);
   /// Of the partition's followers.
   SpaceClaim get_highest_claim(PartitionId partition) const;
-  bool is_follower_stalled(PartitionId partition, Duration min_duration);
+  bool is_follower_stalled(PartitionId partition, Duration min_duration) const;
   Duration get_replication_delay(PartitionId partition) const;
   Duration get_replication_queue_delay(PartitionId partition) const;
   /// The standing delay that more than half of the links in use reach. One slow follower of several cannot raise it.

@@ -14,6 +14,8 @@ namespace {
 
 /// With less input waiting, the shard does not count as backpressured.
 constexpr size_t kMinBlockedBytes = 1U << 20;
+/// A route without a chunk for this time gives up its state while that keeps other streams out.
+constexpr Duration kIdleRouteTime = 4s;
 
 size_t find_stage_index(const ShardContext& context) {
   const ClusterMap& map = context.map.get();
@@ -131,14 +133,26 @@ void Worker::load_current_stage() {
 void Worker::shed_state() {
   const uint64_t limit_bytes = settings_.state_limit_bytes;
   // Without the hysteresis, a stream that has left would return at once.
-  is_state_full_ = state_bytes_ > (is_state_full_ ? limit_bytes - limit_bytes / 8 : limit_bytes);
-  // The oldest route stays, so that some stream always finishes.
+  const uint64_t resume_bytes = limit_bytes - limit_bytes / 8;
+  is_state_full_ = state_bytes_ > (is_state_full_ ? resume_bytes : limit_bytes);
   uint64_t remaining_bytes = state_bytes_;
-  for (auto entry = routes_.rbegin(); remaining_bytes > limit_bytes && std::next(entry) != routes_.rend(); ++entry) {
-    if (WorkerRoute& route = *entry->second; route.get_state_bytes() > 0) {
+  const auto shed_route = [&](WorkerRoute& route) {
+    if (route.get_state_bytes() > 0) {
       remaining_bytes -= route.get_state_bytes();
       move_request_count_ += route.request_move(true) ? 1 : 0;
     }
+  };
+  if (is_state_full_ && state_bytes_ <= limit_bytes) {
+    // Only input ends a stream, so those without any would keep the others out for good.
+    for (auto entry = routes_.rbegin(); remaining_bytes > resume_bytes && entry != routes_.rend(); ++entry) {
+      if (context_.loop.get_time() - entry->second->get_chunk_time() > kIdleRouteTime) {
+        shed_route(*entry->second);
+      }
+    }
+  }
+  // The oldest route stays, so that some stream always finishes.
+  for (auto entry = routes_.rbegin(); remaining_bytes > limit_bytes && std::next(entry) != routes_.rend(); ++entry) {
+    shed_route(*entry->second);
   }
 }
 

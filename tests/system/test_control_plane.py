@@ -72,6 +72,13 @@ def test_new_streams_open_without_controllers_and_etcd(cluster, capture):
     assert "partitions of node ingress-0 are not served" in status.stdout
 
 
+def test_status_reports_a_holder_that_is_cut_off_without_a_leader(start_cluster):
+    cluster = start_cluster("nodes = { count = 1, port_rates_mbit_s = [0], ingress.count = 3, sink.count = 2 }\n")
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("controller")))
+    cluster.request("ingress-0", "/faults/peers", {"blocked_nodes": ["ingress-1", "ingress-2"]})
+    wait_until(lambda: cluster.run("status", check=False).returncode == ExitCode.UNAVAILABLE, "status exits 11", 20)
+
+
 @pytest.mark.parametrize("lost_member_count", [2, 3])
 def test_map_is_restored_from_the_nodes_when_etcd_has_lost_it(cluster, capture, lost_member_count):
     cluster.run("consumer", "create", "reader")

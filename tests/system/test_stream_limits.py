@@ -5,7 +5,9 @@ import os
 import re
 import subprocess
 
+import eagerpipe
 from conftest import BUILD_DIRECTORY, wait_until
+from numbered_packets import build_capture
 from stream_results import SMALL_CLUSTER, analyze, generate_capture, group_by_stream
 
 MIB = 1 << 20
@@ -135,6 +137,18 @@ def test_streams_whose_state_grows_together_stay_near_the_state_limit(start_clus
     streams = group_by_stream(cluster.read_results(6))
     assert streams["large0", 0] == expected
     assert {len(events) for events in streams.values()} == {len(expected)}
+
+
+def test_idle_streams_below_the_state_limit_do_not_stop_another(start_cluster, tmp_path):
+    """They have 15 MiB of state. Once the limit is exceeded, input is admitted again only below 14 MiB."""
+    cluster = start_cluster(SMALL_CLUSTER + PLUGIN_STAGES, "--set", f"worker.state_limit_bytes={16 * MIB}")
+    for index in range(3):
+        with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), f"large{index}") as tap:
+            for _ in range(6):
+                tap.send_chunk(build_capture(["idle"]))
+
+    capture = generate_capture(tmp_path / "large", 800_000)
+    assert cluster.start("send", "--chunk-bytes", 100_000, "--rate-mbit-s", 1, capture).wait(40) == 0
 
 
 def list_packet_counts(events):
