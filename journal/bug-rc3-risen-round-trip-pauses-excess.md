@@ -9,8 +9,8 @@ got only 5.5 Mb/s.
 stayed at its minimum of 96 KiB, as in 0.2.0. Excess traffic had one frame in flight, and the sink saw a replication queue.
 
 **Fix.** If the lowest round trip of each second has been constant and over 10 ms above the base for 3 s, the link pauses its data frames and
-sends a ping once none is in flight. If that is no faster, the delay is distance and becomes the base. A first fix, which made only the pause of
-excess traffic ignore the lowest recent delay, is deleted.
+sends a ping once none is in flight. If that is no faster, the delay is distance and becomes the base. The first fix stays, for a delay that is not constant: the pause of
+excess traffic ignores the lowest delay of the last 5 to 10 s.
 
 | Failed | Result |
 | --- | --- |

@@ -71,7 +71,9 @@ void FrameSender::send_data_frames(FrameHeader& status) {
   is_path_limited_ = false;
   for (size_t failure_count = 0; failure_count < (is_static ? paths_.size() : 1);) {
     // No scheduler orders the links at a port, so its queue delays the live frames of all of them.
-    channels_.set_excess_paused(excess_frame_count_ > 0 && network_delay_ > kLoadControl.max_excess_queue_delay);
+    channels_.set_excess_paused(excess_frame_count_ > 0 &&
+                                std::min(network_delay_, last_network_delay_) - lasting_delay_.get() >
+                                    kLoadControl.max_excess_queue_delay);
     const std::optional<uint64_t> key = channels_.find_next_key();
     if (!key || is_out_of_credit()) {
       return;
@@ -226,7 +228,9 @@ void FrameSender::record_deliveries(const Deliveries& deliveries, TimePoint answ
       frame_round_trip_ += (round_trip - frame_round_trip_) / 8;
     }
     estimator.record_delivery(now, delivery.queued_bytes, round_trip - get_base_round_trip());
-    network_delay_ += (round_trip - get_base_round_trip() - network_delay_) / 8;
+    last_network_delay_ = round_trip - get_base_round_trip();
+    lasting_delay_.record_sample(last_network_delay_, now);
+    network_delay_ += (last_network_delay_ - network_delay_) / 8;
     channels_.set_congested(network_delay_ > kLoadControl.full_port_delay);
     const Duration delay =
         std::max<Duration>((delivery.is_urgent ? now : answer_time - batch_interval_) - delivery.queue_time, 0s);

@@ -7,6 +7,7 @@
 #include "transport/outbound_channels.h"
 #include "transport/outgoing_frame.h"
 #include "transport/path_selector.h"
+#include "transport/period_minimum.h"
 
 namespace eagerpipe::transport {
 
@@ -135,7 +136,11 @@ class FrameSender {
   bool has_delay_sample_ = false;
   Duration batch_interval_{};
   Duration queue_delay_{};
+  /// An average, and its latest sample. A paused link has few samples, so the average alone would outlast the queue.
   Duration network_delay_{};
+  Duration last_network_delay_{};
+  /// The part of it that no pause of excess traffic removes.
+  PeriodMinimum lasting_delay_;
   /// The unacknowledged frames that have excess items.
   size_t excess_frame_count_ = 0;
   uint64_t acknowledged_bytes_ = 0;
