@@ -11,3 +11,4 @@
 start.
 
 **Test.** `PcapFileTest.OnlyAWholePayloadOfZerosIsNoPreallocation`. Its earlier form required the wrong answer for the incomplete packet.
+A second model checked the change: the test fails without this fix and without that of RB7, and its other assertion is unchanged.

@@ -6,7 +6,8 @@
 
 **Cause.** A run that saw the generation expired kept its `last-*` file, and a later recovery made the absence look like a loss.
 
-**Fix.** That run removes the file.
+**Fix.** That run marks the generation as expired in the file. Removing the file, the first fix, made the tap take another host's aborted generation for its own (UT5,
+found by a model tester; `test_abort_of_another_input_does_not_fail_an_expired_directory`). A loss that another host has filled is no longer reported either.
 
 **Open, and no fix exists.** Suppose that no run comes between the expiry and the recovery. In one history the generation is closed, delivered and
 expires. In another it stays open with unprocessed chunks. Both then lose every copy of the partition at the same time. `stream close` does not involve

@@ -19,6 +19,8 @@ constexpr size_t kMaxTrailerZeroCount = 3;
 constexpr size_t kMaxFinalOutputBytes = 256U << 10;
 /// Within the data of the shortest IP packet with ports. They are equal if a capture repeats the old one's traffic.
 constexpr uint64_t kPrecedingBytes = 28;
+/// The search for a new packet ends after so many others, because it is repeated at each change of the file.
+constexpr size_t kMaxUnprovenPacketCount = 1000;
 
 }  // namespace
 
@@ -34,75 +36,118 @@ CaptureFile::CaptureFile(const std::string& name, FileDescriptor descriptor, siz
       max_block_bytes_(max_block_bytes) {}
 
 void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
-  if (tail.key == 0) {
-    return;
-  }
-  const bool has_old_data = content_.has_range(tail.packet_data);
-  const bool has_old_packet = has_old_data && content_.has_range(tail.packet_header);
-  if (!has_old_packet && (size != tail.file_bytes || !content_.has_range(tail.last_byte))) {
+  const bool has_old_end = size == tail.file_bytes && content_.has_range(tail.last_byte);
+  if (tail.last.key == 0 || (!has_old_end && !has_last_packet(tail.last) && !has_last_packet(tail.first))) {
     return;
   }
   CaptureFile file(path_, FileDescriptor(::fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0)), read_bytes_, 1);
-  old_tail_ = tail;
-  old_tail_.has_ambiguous_packets = false;
-  std::optional<uint64_t> last_new_offset;
-  for (ByteView record; !(record = file.peek_block(size)).empty();) {
-    const uint64_t offset = file.fingerprint_.offset;
-    const uint64_t packet_count = file.fingerprint_.packet_count;
-    // Where new bytes meet old ones, they can form a valid record of any time.
-    const bool is_plausible = !file.follows_damage_ && record.size() >= CaptureFramer::kHeaderBytes &&
-                              file.scanner_.get_framer().is_plausible(record.data());
-    file.pass_bytes(record.size());
-    if (file.fingerprint_.packet_count == packet_count) {
-      continue;
-    }
-    const uint64_t key = file.fingerprint_.get_key();
-    if (key == tail.key) {
-      return;
-    }
-    if (std::exchange(old_tail_.later_key, key) != key) {
-      old_tail_.times.extend(std::exchange(old_tail_.later_times, {}));
-    }
+  std::optional<PacketPosition> last_new = file.pass_packet(size);
+  const uint64_t key = file.fingerprint_.get_key();
+  const int64_t first_time_ns = file.scanner_.get_first_time_ns();
+  // No later capture starts at the same time, unless the clock stands still. This one is an edited copy.
+  const bool is_revision = !tail.has_two_captures() && first_time_ns == tail.last.first_time_ns &&
+                           tail.last.times.min_ns < tail.last.times.max_ns;
+  if (key == tail.last.key || is_revision) {
+    return;
+  }
+  CaptureEnd old = tail.last;
+  if (key != tail.first.key && key != 0) {
+    old = has_last_packet(tail.last) ? tail.last : tail.first;
+    old.times.extend(tail.last.times);
+    old.times.extend(tail.first.times);
+  }
+  const bool has_old_packet = has_last_packet(old);
+  if (!has_old_packet && !has_old_end) {
+    return;
+  }
+  old_tail_ = {.file_bytes = tail.file_bytes, .last_byte = tail.last_byte, .last = old, .first = tail.first};
+  if (!last_new) {
+    new_capture_end_ = 0;
+    return;
+  }
+  TimeRange new_times = file.scanner_.get_time_range();
+  std::optional<PacketPosition> packet;
+  for (size_t count = 0; count < kMaxUnprovenPacketCount && (packet = file.pass_packet(size)); ++count) {
     // A capture that no tap has read is not in `times`, but precedes this one.
     const int64_t time_ns = file.scanner_.get_time_ns();
-    const bool is_earlier = time_ns < file.scanner_.get_first_time_ns();
-    const bool may_be_old = has_old_packet && (is_earlier || old_tail_.times.contains(time_ns));
-    if (!last_new_offset || (is_plausible && !may_be_old)) {
-      last_new_offset = offset;
-      old_tail_.later_times.extend({time_ns, time_ns});
+    const bool is_earlier = time_ns < first_time_ns;
+    if (packet->is_plausible && !(has_old_packet && (is_earlier || old.times.contains(time_ns)))) {
+      last_new = packet;
+      new_times.extend({time_ns, time_ns});
       old_tail_.has_ambiguous_packets = false;
+      count = 0;
     } else {
       old_tail_.has_ambiguous_packets |= !is_earlier;
     }
   }
-  if (has_old_packet || file.is_overwritten()) {
-    new_capture_end_ = last_new_offset.value_or(0);
-    return;
+  if (const CaptureEnd end = file.compute_end(last_new->file_offset, last_new->file_end_offset, new_times);
+      !file.check_overwritten()) {
+    old_tail_.first = end;
   }
-  // The writer has reached the old last packet. Its rest is no record, or else the end of the new last one.
-  const bool is_aligned = file.filter_.get_last_packet_offset() == tail.packet_header.offset;
-  const bool has_old_rest = (file.filter_.ends_inside_record() && !file.filter_.ends_in_zeros()) ||
-                            (is_aligned && has_old_data && !content_.has_range(tail.preceding_data));
-  (has_old_rest ? new_capture_end_ : ambiguous_packet_offset_) = last_new_offset;
+  // Once the writer has reached the old last packet, the rest of that is no record, or the end of the new last one.
+  const bool has_old_data = last_new->file_offset == old.packet_header.offset && content_.has_range(old.packet_data) &&
+                            !content_.has_range(old.preceding_data);
+  if (has_old_packet || has_old_data || file.is_overwritten() ||
+      (!packet && file.filter_.ends_inside_record() && !file.filter_.ends_in_zeros())) {
+    new_capture_end_ = last_new->offset;
+  } else {
+    ambiguous_offsets_ = {last_new->offset, last_new->offset + last_new->file_end_offset - last_new->file_offset};
+  }
 }
 
-std::optional<FileTail> CaptureFile::compute_tail() const {
+std::optional<CaptureFile::PacketPosition> CaptureFile::pass_packet(uint64_t size) {
+  for (ByteView record; !(record = peek_block(size)).empty();) {
+    const uint64_t offset = fingerprint_.offset;
+    const uint64_t packet_count = fingerprint_.packet_count;
+    const bool is_plausible = !follows_damage_ && record.size() >= CaptureFramer::kHeaderBytes &&
+                              scanner_.get_framer().is_plausible(record.data());
+    pass_bytes(record.size());
+    if (fingerprint_.packet_count > packet_count) {
+      return PacketPosition{offset, filter_.get_last_packet_offset(), filter_.get_last_packet_end(), is_plausible};
+    }
+  }
+  return std::nullopt;
+}
+
+bool CaptureFile::has_last_packet(const CaptureEnd& end) const {
+  return content_.has_range(end.packet_header) && content_.has_range(end.packet_data);
+}
+
+CaptureEnd CaptureFile::compute_end(uint64_t offset, uint64_t end_offset, const TimeRange& times) const {
+  const uint64_t data_offset = std::min(offset + CaptureScanner::kPacketTimeEnd, end_offset);
+  return {.key = fingerprint_.get_key(),
+          .first_time_ns = scanner_.get_first_time_ns(),
+          .packet_header = content_.compute_checksum(offset, data_offset),
+          .packet_data = content_.compute_checksum(data_offset, end_offset),
+          .preceding_data = content_.compute_checksum(offset - std::min(offset, kPrecedingBytes), offset),
+          .times = times};
+}
+
+std::optional<FileTail> CaptureFile::compute_tail() {
   if (new_capture_end_) {
     return old_tail_;
   }
   if (reader_.is_compressed() || fingerprint_.get_key() == 0) {
     return std::nullopt;
   }
-  const uint64_t offset = filter_.get_last_packet_offset();
-  const uint64_t data_offset = std::min(offset + CaptureScanner::kPacketTimeEnd, filter_.get_last_packet_end());
-  return FileTail{.key = fingerprint_.get_key(),
-                  .file_bytes = size_limit_,
-                  .packet_header = content_.compute_checksum(offset, data_offset),
-                  .packet_data = content_.compute_checksum(data_offset, filter_.get_last_packet_end()),
-                  .preceding_data = content_.compute_checksum(offset - std::min(offset, kPrecedingBytes), offset),
-                  .last_byte = content_.compute_checksum(written_end_ - 1, written_end_),
-                  .times = scanner_.get_time_range(),
-                  .later_key = fingerprint_.get_key()};
+  const CaptureEnd end =
+      compute_end(filter_.get_last_packet_offset(), filter_.get_last_packet_end(), scanner_.get_time_range());
+  const bool has_unwritten_end =
+      filter_.ends_inside_record() && size_limit_ - written_end_ >= CaptureFramer::kHeaderBytes;
+  const FileTail tail{.file_bytes = has_unwritten_end ? 0 : size_limit_,
+                      .last_byte = content_.compute_checksum(written_end_ - 1, written_end_),
+                      .last = end,
+                      .first = end};
+  // The check follows the reads, so the checksums cannot be of a later content.
+  return check_overwritten() ? std::nullopt : std::optional(tail);
+}
+
+bool CaptureFile::contradicts_excluded_capture(const FileTail& tail) const {
+  const uint64_t key = new_capture_end_ ? old_tail_.first.key : fingerprint_.get_key();
+  const int64_t first_time_ns = new_capture_end_ ? old_tail_.first.first_time_ns : scanner_.get_first_time_ns();
+  // The key of a first packet that was written in part changes, but not its time.
+  return tail.has_two_captures() && key != 0 && key != tail.first.key &&
+         (tail.has_ambiguous_packets || first_time_ns != tail.first.first_time_ns);
 }
 
 size_t CaptureFile::read_raw(MutableByteView destination) {
@@ -151,8 +196,9 @@ ByteView CaptureFile::peek_block(uint64_t size) {
     }
     is_at_end = block_.empty() && !read_input();
   }
-  const uint64_t end_offset = fingerprint_.offset < ambiguous_packet_offset_ ? *ambiguous_packet_offset_
-                                                                             : new_capture_end_.value_or(UINT64_MAX);
+  const auto next_offset = std::ranges::upper_bound(ambiguous_offsets_, fingerprint_.offset);
+  const uint64_t end_offset =
+      next_offset != ambiguous_offsets_.end() ? *next_offset : new_capture_end_.value_or(UINT64_MAX);
   return block_.first(std::min<uint64_t>(block_.size(), end_offset - fingerprint_.offset));
 }
 

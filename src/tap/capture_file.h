@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "capture/input_reader.h"
 #include "capture/record_filter.h"
@@ -31,8 +33,9 @@ class CaptureFile {
   ByteView peek_block(uint64_t size);
   /// Damage was skipped just before that block.
   bool follows_damage() const { return follows_damage_; }
-  /// That block starts with the last packet, which ends like the old capture. No content tells whether it is complete.
-  bool may_have_old_bytes() const { return fingerprint_.offset == ambiguous_packet_offset_; }
+  /// That block is the last packet, or follows it, and the file ends like the old capture. No content tells whether the
+  /// block is written.
+  bool may_have_old_bytes() const { return std::ranges::binary_search(ambiguous_offsets_, fingerprint_.offset); }
   /// Passes the first `size` bytes of that block. `scan` must give them to the scanner, and return what that does.
   void pass_bytes(size_t size, const std::function<size_t(CaptureScanner& scanner, ByteView bytes)>& scan);
   void pass_bytes(size_t size);
@@ -40,8 +43,8 @@ class CaptureFile {
   /// Of the valid records that were passed.
   const Fingerprint& get_fingerprint() const { return fingerprint_; }
   const TimeRange& get_time_range() const { return scanner_.get_time_range(); }
-  /// As Fingerprint::get_key, but also of a first packet that is excluded.
-  uint64_t get_key() const { return new_capture_end_ ? old_tail_.later_key : fingerprint_.get_key(); }
+  /// Whether the file no longer starts with the capture of `tail`, whose packets were all excluded.
+  bool contradicts_excluded_capture(const FileTail& tail) const;
   /// Reads the file to tell whether it no longer has the bytes that were read.
   bool check_overwritten() { return content_.check_overwritten(); }
   bool is_overwritten() const { return content_.is_overwritten(); }
@@ -59,10 +62,25 @@ class CaptureFile {
   bool is_truncated() const;
   /// A packet, or an unknown number of them, follows the valid records and cannot be read.
   bool has_unreadable_packet() const;
-  /// That of the old capture, if the file ends in one. Otherwise nothing if the file is compressed or has no packet.
-  std::optional<FileTail> compute_tail() const;
+  /// That of the old capture, if the file ends in one. Otherwise nothing if the file is compressed, has no packet or
+  /// was overwritten.
+  std::optional<FileTail> compute_tail();
 
  private:
+  struct PacketPosition {
+    /// In the fingerprint, which has no damage.
+    uint64_t offset = 0;
+    uint64_t file_offset = 0;
+    uint64_t file_end_offset = 0;
+    /// Where new bytes meet old ones, they can form a valid record of any time, but hardly a plausible one.
+    bool is_plausible = false;
+  };
+
+  /// Needs blocks of one record.
+  std::optional<PacketPosition> pass_packet(uint64_t size);
+  bool has_last_packet(const CaptureEnd& end) const;
+  /// For a last packet at these offsets of the file.
+  CaptureEnd compute_end(uint64_t offset, uint64_t end_offset, const TimeRange& times) const;
   size_t read_raw(MutableByteView destination);
   /// Returns false if the filter gets no further byte.
   bool read_input();
@@ -91,7 +109,8 @@ class CaptureFile {
   bool has_unwritten_frame_ = false;
   /// The fingerprint's offset at which exclude_old_capture ends the reader.
   std::optional<uint64_t> new_capture_end_;
-  std::optional<uint64_t> ambiguous_packet_offset_;
+  /// Those at which may_have_old_bytes is true.
+  std::vector<uint64_t> ambiguous_offsets_;
   /// Valid with new_capture_end_.
   FileTail old_tail_;
   std::string decompression_error_;

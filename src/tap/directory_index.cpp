@@ -342,9 +342,9 @@ std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_b
 void DirectoryIndex::record_content(File& file, const CaptureFile& reader) {
   const Fingerprint& content = reader.get_fingerprint();
   // A capture whose packets were all excluded has no fingerprint to contradict.
-  const FileTail& tail = get_record(file).tail;
-  if (have_different_content(get_record(file).seen, content) ||
-      (tail.has_ambiguous_packets && reader.get_key() != 0 && reader.get_key() != tail.later_key)) {
+  if (const FileRecord& record = get_record(file);
+      have_different_content(record.seen, content) || (record.seen.get_key() == 0 && record.has_unreadable_packet &&
+                                                       reader.contradicts_excluded_capture(record.tail))) {
     // `reader` has the new content, and stays valid.
     std::unique_ptr<CaptureFile> counter = file.counter.get() == &reader ? std::move(file.counter) : nullptr;
     std::unique_ptr<CaptureFile> sender = file.sender.get() == &reader ? std::move(file.sender) : nullptr;
@@ -362,7 +362,7 @@ void DirectoryIndex::record_content(File& file, const CaptureFile& reader) {
   }
 }
 
-bool DirectoryIndex::record_end(File& file, const CaptureFile& reader) {
+bool DirectoryIndex::record_end(File& file, CaptureFile& reader) {
   record_content(file, reader);
   if (reader.is_overwritten() || reader.get_fingerprint().offset < get_record(file).seen.offset) {
     replace_record(file);
@@ -507,8 +507,8 @@ bool DirectoryIndex::has_named_successor(const FileRecord& record) const {
 }
 
 bool DirectoryIndex::has_truncated_successor(const FileRecord& record) const {
-  return record.seen.get_key() == 0 && record.tail.later_key != record.tail.key &&
-         std::ranges::count(ledger_.find_records(record.tail.later_key), State::kPresent, &FileRecord::state) > 0;
+  return record.seen.get_key() == 0 && record.tail.has_two_captures() &&
+         std::ranges::count(ledger_.find_records(record.tail.first.key), State::kPresent, &FileRecord::state) > 0;
 }
 
 uint64_t DirectoryIndex::count_lost_packets(uint64_t record_id, uint64_t unseen_count) {

@@ -68,7 +68,7 @@ class DirectoryIndex {
   /// Records what `reader` has passed. If the record has other content, that is gone, and the file gets a new record.
   void record_content(File& file, const CaptureFile& reader);
   /// Records that `reader` has passed all that the listing found. Returns false if the file was overwritten instead.
-  bool record_end(File& file, const CaptureFile& reader);
+  bool record_end(File& file, CaptureFile& reader);
   /// Gives the file a new record, and closes its readers. Ends is_pending if the file is shorter than it was listed.
   void replace_record(File& file);
   /// The file has no unsent bytes. This may destroy `file`.

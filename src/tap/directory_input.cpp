@@ -265,7 +265,7 @@ class DirectoryReader {
       if (sender.follows_damage()) {
         count_skipped_damage(file);
       }
-      // If the writer still changes this packet, the file continues from this prefix instead of from its start.
+      // If the writer still changes this block, the file continues from this prefix instead of from its start.
       if (const Fingerprint& prefix = sender.get_fingerprint(); sender.may_have_old_bytes() && prefix.get_key() != 0) {
         ledger_.add_record({.state = FileRecord::State::kSettled, .seen = prefix, .sent = prefix});
       }

@@ -106,9 +106,4 @@ void GenerationHintStore::save_last_generation(const LastGeneration& last) const
   write_small_file(get_last_generation_path(), encode(last));
 }
 
-void GenerationHintStore::remove_last_generation() const {
-  std::error_code ignored;
-  fs::remove(get_last_generation_path(), ignored);
-}
-
 }  // namespace eagerpipe

@@ -36,12 +36,17 @@ struct LastGeneration {
   uint32_t generation = 0;
   /// The latest history of the partition in which ingress has listed it.
   uint64_t history = 0;
-  /// Of its chunks that ingress has acknowledged.
-  uint64_t accepted_count = 0;
+  /// The last acknowledgment, which may be of an earlier generation. Its position is empty if there was none.
+  uint32_t accepted_generation = 0;
+  StreamPosition accepted_position;
+  /// That position's checksum covers a whole head, so it shares its high half with each later one.
+  bool has_whole_head = false;
+  /// Ingress has forgotten `generation`, so it has nothing of this host's input to lose.
+  bool is_expired = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(generation, history, accepted_count);
+    archive(generation, history, accepted_generation, accepted_position, has_whole_head, is_expired);
   }
 };
 
@@ -55,7 +60,6 @@ class GenerationHintStore {
   void save_hint(uint32_t generation, const GenerationHint& hint, bool is_live) const;
   std::optional<LastGeneration> load_last_generation() const;
   void save_last_generation(const LastGeneration& last) const;
-  void remove_last_generation() const;
 
  private:
   std::filesystem::path get_last_generation_path() const;

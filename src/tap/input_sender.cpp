@@ -30,6 +30,19 @@ constexpr std::string_view kShorterCause = "the input starts like an earlier gen
 constexpr std::string_view kShorterAdvice = "it is not sent; if it differs, use another --stream";
 constexpr std::string_view kLostDataAdvice = "to deliver it, send the input with another --stream";
 
+/// A restore from a backup keeps the history, but only it takes a name back to an earlier generation or position.
+bool is_rolled_back(const StreamOpened& opened, const LastGeneration& last) {
+  const StreamPosition& accepted = last.accepted_position;
+  const auto state = std::ranges::find(opened.generations, last.accepted_generation, &GenerationState::generation);
+  if (state == opened.generations.end()) {
+    return accepted.next_sequence > 0 && opened.generation <= last.accepted_generation;
+  }
+  const StreamPosition& position = state->position;
+  return position.byte_count < accepted.byte_count ||
+         (position.next_sequence <= accepted.next_sequence && position.stream_checksum != accepted.stream_checksum) ||
+         (last.has_whole_head && !have_equal_heads(position.stream_checksum, accepted.stream_checksum));
+}
+
 ExitCode get_exit_code(StreamRefused::Cause cause) {
   switch (cause) {
     case StreamRefused::Cause::kInvalidRequest:
@@ -167,30 +180,28 @@ std::string InputSender::find_loss_of_released_input(const StreamOpened& opened)
   }
   std::optional<LastGeneration> last = options_.hint_store.load_last_generation();
   const uint32_t generation = last ? last->generation : opened.generation;
-  std::string loss = fmt::format("generation {} has lost accepted data", generation);
+  const auto is_sent_again = [&](const GenerationState& state) {
+    return state.generation > generation && !state.has_lost_data && state.position.stream_checksum == released.checksum;
+  };
+  if ((last && last->is_expired) || std::ranges::any_of(opened.generations, is_sent_again)) {
+    return {};
+  }
+  const auto describe_loss = [](uint32_t lost) { return fmt::format("generation {} has lost accepted data", lost); };
   if (verifier_->has_lost_released_input(generation, released)) {
-    return loss;
+    return describe_loss(generation);
   }
   if (!last) {
     return {};
   }
-  const auto state = std::ranges::find(opened.generations, generation, &GenerationState::generation);
-  const bool is_listed = state != opened.generations.end();
-  // A restore from a backup keeps the history, but only it takes a name back to an earlier generation or chunk.
-  if (is_listed ? state->position.next_sequence < last->accepted_count
-                : opened.generation <= generation && last->accepted_count > 0) {
-    return loss;
+  if (is_rolled_back(opened, *last)) {
+    return describe_loss(last->accepted_generation);
   }
-  if (last->history < stream_->get_history()) {
-    if (!is_listed) {
-      return loss + " in a recovery (unless it had been closed and had expired before that)";
-    }
-    last->history = stream_->get_history();
-    options_.hint_store.save_last_generation(*last);
-  } else if (!is_listed) {
-    // It has expired, so no later recovery can lose it.
-    options_.hint_store.remove_last_generation();
+  last->is_expired = std::ranges::count(opened.generations, generation, &GenerationState::generation) == 0;
+  if (last->is_expired && last->history < stream_->get_history()) {
+    return describe_loss(generation) + " in a recovery (unless it had been closed and had expired before that)";
   }
+  last->history = std::max(last->history, stream_->get_history());
+  options_.hint_store.save_last_generation(*last);
   return {};
 }
 
@@ -470,14 +481,24 @@ void InputSender::save_hint() {
   if (hint_ != saved_hint_) {
     saved_hint_ = hint_;
     options_.hint_store.save_hint(generation_, hint_, options_.is_live);
-    save_last_generation(pending_.front().header.chunk.sequence);
+    if (options_.is_live) {
+      LastGeneration last = options_.hint_store.load_last_generation().value_or(LastGeneration{});
+      last = last.is_expired ? LastGeneration{} : last;
+      last.generation = generation_;
+      last.history = stream_->get_history();
+      options_.hint_store.save_last_generation(last);
+    }
   }
 }
 
-void InputSender::save_last_generation(uint64_t accepted_count) const {
-  if (options_.is_live) {
-    options_.hint_store.save_last_generation({generation_, stream_->get_history(), accepted_count});
-  }
+void InputSender::save_acceptance(const PendingChunk& chunk) const {
+  const ChunkInfo& info = chunk.header.chunk;
+  options_.hint_store.save_last_generation(
+      {.generation = generation_,
+       .history = stream_->get_history(),
+       .accepted_generation = generation_,
+       .accepted_position = {info.sequence + 1, info.offset + info.byte_count, chunk.header.stream_checksum},
+       .has_whole_head = chunk.end.offset >= kStreamHeadBytes});
 }
 
 void InputSender::enqueue_chunk(InputChunk chunk) {
@@ -543,11 +564,13 @@ size_t InputSender::read_chunk(MutableByteView destination) {
 
 void InputSender::on_accepted(uint64_t next_sequence) {
   record_activity();
-  save_last_generation(next_sequence);
   for (; !pending_.empty() && pending_.front().header.chunk.sequence < next_sequence; pending_.pop_front()) {
     scheduler_.counters.accepted_bytes += pending_.front().bytes.size();
     release_memory(pending_.front().bytes.size());
     accepted_checksum_ = pending_.front().header.stream_checksum;
+    if (options_.is_live && pending_.front().header.chunk.sequence + 1 == next_sequence) {
+      save_acceptance(pending_.front());
+    }
     if (pending_.front().end.packet_count > 0) {
       source_.record_acceptance();
     }

@@ -158,7 +158,7 @@ class InputSender final : private TapStreamHandler {
   void inspect_chunk(const InputChunk& chunk);
   /// Follows the last pending chunk, and gives it the generation's new mapping.
   void save_hint();
-  void save_last_generation(uint64_t accepted_count) const;
+  void save_acceptance(const PendingChunk& chunk) const;
   void report_incomplete_generation();
   void record_activity();
   void enqueue_chunk(InputChunk chunk);

@@ -52,11 +52,9 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
                       .continues_generation = was_accepted_,
                       .is_gap = true};
   };
-  // A segment's reader has passed its damaged fragment, but would start again after a search in an earlier segment.
-  uint64_t damaged_index = 0;
   for (Bytes preamble; read_position_.index < end.index;) {
     const bool is_first = read_position_.index == chunk.start.index;
-    const std::optional<FragmentHeader> header = find_header(std::max(read_position_.index, damaged_index), end.index);
+    const std::optional<FragmentHeader> header = find_header(read_position_.index, end.index);
     const bool is_next = header && header->start.index == read_position_.index;
     if (!is_first &&
         (!is_next || (header->data_bytes > 0 && chunk.bytes.size() + header->data_bytes > settings_.chunk_bytes))) {
@@ -69,7 +67,10 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
       return make_gap(end, {}, progress.has_ended != 0 && end.index == progress.written.index);
     }
     if (!reader_->read_data(*header, preamble, chunk.bytes)) {
-      damaged_index = header->start.index;
+      // Each damaged fragment with a header is a gap of its own, because the cluster may have accepted up to any.
+      if (!is_next) {
+        return make_gap(header->start, {}, false);
+      }
       continue;
     }
     if (!is_next) {

@@ -20,7 +20,7 @@ from numbered_packets import (
 )
 from stream_results import SMALL_CLUSTER
 from test_tap_connections import open_connection, start_listener
-from test_tap_directory import pause_within_last_packet, write_backlog_of_two_writers
+from test_tap_directory import build_lap, overwrite_in_place, pause_within_last_packet, write_backlog_of_two_writers
 from test_tap_identity import write_capture
 from test_tap_incomplete_generations import recover_from_loss_of_ingress, send_and_expire_directory
 from test_tap_recovery import start_tap, write_input
@@ -124,3 +124,33 @@ def test_backlog_of_two_writers_splits_no_flow(cluster: Cluster, directory: Path
     write_backlog_of_two_writers(directory)
     cluster.run("send", directory)
     assert len(cluster.read_results(1, "--event-type", "flow")) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the ledger has no end of the capture that is overwritten"
+)
+def test_ring_that_is_first_read_within_a_lap(cluster: Cluster, directory: Path) -> None:
+    path, names = directory / "ring0", make_names("new", 10)
+    path.write_bytes(build_lap(0, make_names("old", 10)))
+    for count in (5, 10):
+        overwrite_in_place(path, build_lap(1, names[:count]))
+        cluster.run("send", directory, check=False)
+    counts = read_delivery(cluster).counts
+    assert [counts[name] for name in names] == [1] * len(names)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an incomplete packet's zeros may be a preallocation")
+def test_growing_file_of_zero_payloads_is_read_once(cluster: Cluster, directory: Path) -> None:
+    names = make_names("query", 200)
+    content = build_lap(0, names, bytes(30_000))
+    (directory / "0.pcap").write_bytes(content[:-40_000])
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+
+    def count_read_bytes(name: str) -> int:
+        wait_for_query(cluster, name)
+        return int(Path(f"/proc/{tap.pid}/io").read_text().split()[1])
+
+    start_bytes = count_read_bytes(names[-3])
+    with (directory / "0.pcap").open("ab") as file:
+        file.write(content[-40_000:-10_000])
+    assert count_read_bytes(names[-2]) - start_bytes < len(content) // 2

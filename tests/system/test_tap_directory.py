@@ -392,6 +392,60 @@ def test_packets_with_the_old_times_are_sent_or_reported(cluster: Cluster, direc
     check_delivery(cluster, old_names + names, dropped_count=0 if is_truncated else 1)
 
 
+def build_lap(lap: int, names: list[str], padding: bytes = b"") -> bytes:
+    return build_padded_capture(names, [1_700_000_000 + 1000 * lap + index for index in range(len(names))], padding)
+
+
+def test_ring_whose_laps_end_in_the_old_last_packet_repeats_nothing(cluster: Cluster, directory: Path) -> None:
+    path, sent_names = directory / "ring0", [*make_names("lap0", 9), "x" * 40]
+    path.write_bytes(build_lap(0, sent_names))
+    cluster.run("send", directory)
+    for lap in (1, 2, 3):
+        names = make_names(f"lap{lap}", 10)
+        for count in (5, 10):
+            overwrite_in_place(path, build_lap(lap, names[:count]))
+            cluster.run("send", directory, check=False)
+        sent_names += names[:-1]
+    check_delivery(cluster, sent_names, dropped_count=2)
+
+
+def test_edited_copy_with_the_old_times_and_last_packet_is_sent_whole(cluster: Cluster, directory: Path) -> None:
+    for prefix in ("old", "new"):
+        (directory / "capture").write_bytes(build_lap(0, [*make_names(prefix, 10), "last"]))
+        cluster.run("send", directory)
+    assert read_delivery(cluster).counts == dict.fromkeys(make_names("old", 10) + make_names("new", 10), 1) | {
+        "last": 2
+    }
+
+
+def test_preallocated_ring_counts_each_packet_that_it_withholds(cluster: Cluster, directory: Path) -> None:
+    laps = [make_names(f"lap{lap}", 10) for lap in range(3)]
+    for lap, names in enumerate(laps):
+        (directory / "ring0").write_bytes(build_lap(lap, names, bytes(6)).ljust(10_000, b"\0"))
+        cluster.run("send", directory, check=False)
+    check_delivery(cluster, [name for names in laps for name in names[:-1]], dropped_count=2)
+
+
+def test_withheld_lap_of_one_packet_is_counted(cluster: Cluster, directory: Path) -> None:
+    laps = [make_names("lap0", 10), ["sole"], make_names("lap2", 10)]
+    (directory / "ring0").touch()
+    for lap, names in enumerate(laps):
+        overwrite_in_place(directory / "ring0", build_lap(lap, names))
+        cluster.run("send", directory, check=lap != 1)
+    check_delivery(cluster, laps[0] + laps[2], dropped_count=1)
+
+
+def test_pause_before_the_last_block_repeats_no_packet(cluster: Cluster, directory: Path) -> None:
+    laps = [make_names(f"lap{lap}", 10) for lap in range(2)]
+    (directory / "ring0").touch()
+    for lap, names in enumerate(laps):
+        content = PCAPNG_HEADER + b"".join(build_record(name, 1_700_000_000 + lap, True) for name in names)
+        for statistics in (b"", struct.pack("<6I", 5, 24, 0, 1, lap, 24)):
+            overwrite_in_place(directory / "ring0", content + statistics)
+            cluster.run("send", directory, check=False)
+    assert read_delivery(cluster).counts == dict.fromkeys(laps[0] + laps[1], 1)
+
+
 def write_backlog_of_two_writers(directory: Path) -> None:
     """Each writer has one flow, with a packet every 10 s."""
     for index in range(4):

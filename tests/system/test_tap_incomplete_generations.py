@@ -2,6 +2,7 @@
 
 import io
 import json
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -201,6 +202,57 @@ def test_directory_reports_that_a_restore_has_lost_its_files(
         assert (result.returncode, "has lost accepted data" in result.stderr) == (ExitCode.UNAVAILABLE, True)
     cluster.run("send", directory)
     assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+@pytest.mark.parametrize("later_event", ["close", "other_host", "interrupted_run"])
+def test_later_event_hides_no_loss_of_a_restore(cluster: Cluster, tmp_path: Path, later_event: str) -> None:
+    directory, other_directory = tmp_path / "captures", tmp_path / "other/captures"
+    directory.mkdir()
+
+    def kill_after_next_update(tap: subprocess.Popen[bytes], add_input: Callable[[], object]) -> None:
+        (last_path,) = (tmp_path / "state").rglob("last-*")
+        last_generation = last_path.read_bytes()
+        add_input()
+        wait_until(lambda: last_path.read_bytes() != last_generation, "the tap has updated its last generation")
+        tap.kill()
+        tap.wait()
+
+    names = write_capture(directory, 0)
+    if later_event == "close":
+        tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+        wait_for_query(cluster, names[-1])
+        create_backup(cluster, tmp_path / "backup")
+        kill_after_next_update(tap, lambda: wait_for_query(cluster, write_capture(directory, 1)[-1]))
+    else:
+        cluster.run("send", directory)
+        create_backup(cluster, tmp_path / "backup")
+        write_capture(directory, 1)
+        cluster.run("send", directory)
+    if later_event == "interrupted_run":
+        tap = cluster.start("send", "--follow", "--rate-mbit-s", 0.001, directory)
+        kill_after_next_update(tap, lambda: (directory / "2.pcap").write_bytes(build_capture(make_names("slow", 9999))))
+    restore_backup(cluster, tmp_path / "backup")
+    if later_event == "close":
+        cluster.run("stream", "close", "captures")
+    elif later_event == "other_host":
+        other_directory.mkdir(parents=True)
+        write_capture(other_directory, 3)
+        cluster.run("send", "--spool-directory", tmp_path / "other-spool", other_directory)
+    result = cluster.run("send", directory, check=False)
+    assert (result.returncode, "has lost accepted data" in result.stderr) == (ExitCode.UNAVAILABLE, True)
+
+
+def test_abort_of_another_input_does_not_fail_an_expired_directory(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    directory = tmp_path / "captures"
+    directory.mkdir()
+    cluster = send_and_expire_directory(start_cluster, directory)
+    cluster.run("send", directory)
+    (tmp_path / "other").write_bytes(build_capture(["other"]))
+    accept_without_results(cluster, lambda: cluster.run("send", "--stream", "captures", tmp_path / "other"))
+    cluster.run("stream", "abort", "captures")
+    cluster.run("send", directory)
 
 
 def send_and_expire_directory(start_cluster: Callable[..., Cluster], directory: Path) -> Cluster:

@@ -197,6 +197,36 @@ TEST_P(OverwrittenFileTest, NoOldByteIsReadAtAnyPauseOrClockStep) {
   }
 }
 
+TEST_P(OverwrittenFileTest, TailIsNeverOfALaterContent) {
+  for (const std::string& later_content : {std::string(), build_lap(200, 40)}) {
+    const std::string lap = build_lap(100, 40);
+    std::ofstream(path) << lap;
+    const auto file = open_file();
+    read_records(*file, lap.size());
+    std::ofstream(path) << later_content;
+    EXPECT_FALSE(file->compute_tail());
+  }
+}
+
+TEST_P(OverwrittenFileTest, SearchForNewPacketsDoesNotReadAllOldOnes) {
+  const auto count_read_bytes = [] {
+    std::string name;
+    size_t byte_count = 0;
+    std::ifstream("/proc/thread-self/io") >> name >> byte_count;
+    return byte_count;
+  };
+  const std::string lap = build_lap(100, 40);
+  std::string old_capture = lap;
+  while (old_capture.size() < 10'000'000) {
+    old_capture += lap.substr(GetParam() == Format::kPcapng ? 48 : 24);
+  }
+  const FileTail tail = write_old_lap(old_capture);
+  const size_t start_bytes = count_read_bytes();
+  EXPECT_FALSE(read_after_pause(tail, build_lap(200, 40)).empty());
+  EXPECT_GT(count_read_bytes(), start_bytes);
+  EXPECT_LT(count_read_bytes() - start_bytes, old_capture.size() / 10);
+}
+
 class GzipFileTest : public CaptureFileTest {};
 
 INSTANTIATE_TEST_SUITE_P(Formats, GzipFileTest, testing::Values(Format::kGzip));

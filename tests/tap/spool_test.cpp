@@ -128,6 +128,20 @@ TEST_F(SpoolTest, RecoversUnpublishedFragmentsAfterTheReleasedOnes) {
   }
 }
 
+TEST_F(SpoolTest, AdjacentDamagedFragmentsAreSeparateGaps) {
+  append_fragments(*open_spool(), 0, 3);
+  const fs::path path = list_segments().front();
+  const uint64_t fragment_bytes = fs::file_size(path) / 3;
+  flip_bit(path, fragment_bytes - 1);
+  flip_bit(path, 2 * fragment_bytes - 1);
+  const auto spool = open_spool();
+  for (uint64_t index = 0; index < 3; ++index) {
+    const InputChunk fragment = spool->read_fragment().value();
+    EXPECT_EQ(fragment.is_gap, index < 2);
+    EXPECT_EQ(fragment.end.index, index + 1);
+  }
+}
+
 TEST_F(SpoolTest, DamageLosesOnlyTheDamagedFragmentsAndCountsTheirPackets) {
   constexpr size_t kCount = 12;
   for (uint32_t seed = 0; seed < 200; ++seed) {
@@ -210,13 +224,13 @@ TEST_F(SpoolTest, LedgerContinuesVersion1InVersion2) {
   append_bytes(commit, payload);
   write_private_file(directory / "files", to_text(commit));
   FileLedger ledger(directory);
-  ledger.add_record({.name = "current", .tail = {.key = 7}});
+  ledger.add_record({.name = "current", .tail = {.file_bytes = 7}});
   ledger.commit({});
   // Version 0.2.0 refuses a commit of any version but 1.
   EXPECT_EQ(read_file(directory / "files").substr(commit.size() + 8, 4), to_text(encode(2U)));
   const FileLedger reloaded(directory);
   EXPECT_EQ(reloaded.get_record(1).name, "released");
-  EXPECT_EQ(reloaded.get_record(2).tail.key, 7);
+  EXPECT_EQ(reloaded.get_record(2).tail.file_bytes, 7);
 }
 
 TEST_F(SpoolTest, LedgerStaysBounded) {
