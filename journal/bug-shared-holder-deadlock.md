@@ -26,4 +26,5 @@ now fills sooner, which showed that a checkpoint was judged only by the input th
 
 **Cost.** One byte in a primary's update, and 16 in a follower's.
 
-**Test.** `GrowingStreamsTest`, which stopped for good on 12 of 12 seeds without the fix.
+**Test.** `GrowingStreamsTest`, which stopped for good on 12 of 12 seeds without the fix, and
+`StreamProgressTest.HalfFullLogStoresACheckpointThatFreesOnlyTheEntriesOfSmallChunks`.

@@ -200,6 +200,20 @@ TEST_F(StreamProgressTest, HalfFullLogStoresTheCheckpointThatEndsAComparison) {
   EXPECT_TRUE(poll_until([&] { return describe_stream()["checkpoint_count"] == 1; }, 60s));
 }
 
+TEST_F(StreamProgressTest, HalfFullLogStoresACheckpointThatFreesOnlyTheEntriesOfSmallChunks) {
+  schedule_.stages = {{.snapshot_bytes = 600'000, .has_growing_snapshot = true}};
+  add_stream(100, 10, 1s, 12s);
+  for (int index = 0; index < 5; ++index) {
+    add_stream(2, 1'300'000, 1h, index * 2s);
+  }
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(50s);
+  const nlohmann::json log = get_holder(kIngressRole, 0).get_shard_statuses()[0]["log"];
+  ASSERT_GT(2 * log["used_bytes"].get<uint64_t>(), log["capacity_bytes"]);
+  EXPECT_GT(describe_stream()["checkpoint_count"], 0);
+}
+
 TEST_F(StreamProgressTest, AbortFreesTheChunksOfAStreamThatAFullSinkHasNeverTaken) {
   add_stream(3, 100'000, {}, 10s).tenant = "other";
   add_stream(45, 100'000, 50ms).tenant = "other";
