@@ -256,7 +256,6 @@ class DirectoryReader {
     const bool is_resumed = std::exchange(sending_record_id_, file.record_id) != file.record_id;
     if (file.sender == nullptr || (is_resumed && has_longer_copy(file))) {
       find_sent_prefix(file);
-      sending_record_id_ = file.record_id;
       return;
     }
     CaptureFile& sender = *file.sender;
