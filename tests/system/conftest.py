@@ -39,6 +39,12 @@ class ExitCode(IntEnum):
     BAD_CONFIGURATION = 78
 
 
+def get_sanitizer_flags() -> str:
+    """A sanitizer needs them in every program that loads the library, and adds to the resident memory."""
+    cache = (BUILD_DIRECTORY / "CMakeCache.txt").read_text()
+    return " ".join(re.findall(r"-fsanitize=\S+", cache))
+
+
 def run_eagerpipe(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
     """Runs the program to its end. With `check`, an exit status other than 0 fails the test and shows stderr."""
     options = {"capture_output": True, "text": True, "timeout": TIMEOUT_S} | options

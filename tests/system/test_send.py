@@ -11,7 +11,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from conftest import ExitCode, parse_lines, run_eagerpipe, wait_until
+from conftest import ExitCode, get_sanitizer_flags, parse_lines, run_eagerpipe, wait_until
 from public_captures import PUBLIC_CAPTURES, check_expected_values, skip_without_corpus
 from stream_results import SMALL_CLUSTER, analyze, generate_capture, get_chunks, group_by_stream, remove_positions
 from test_python_client_faults import start_proxy
@@ -202,7 +202,8 @@ def test_thousand_streams_carry_ten_times_the_log_with_flat_memory_and_disk(star
         buffers = cluster.request(node["name"], "/status")["buffers"]
         assert buffers["peak_bytes"] <= buffer_bytes
         # The pool may still be filling; a leak of the data would be ten times as much.
-        assert resident_bytes[-1][node["name"]] - resident_bytes[0][node["name"]] <= buffer_bytes, node["name"]
+        growth_bytes = resident_bytes[-1][node["name"]] - resident_bytes[0][node["name"]]
+        assert growth_bytes <= buffer_bytes or get_sanitizer_flags(), node["name"]
     expected = analyze(capture, "--chunk-bytes", 50_000)
     streams = group_by_stream(cluster.read_results(round_count * stream_count, "--event-type", "chunk"))
     assert len(streams) == round_count * stream_count
