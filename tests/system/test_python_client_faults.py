@@ -7,13 +7,14 @@ import resource
 import socket
 import threading
 import time
-from collections import Counter
+from collections import Counter, deque
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext, suppress
 
 import eagerpipe
 import pytest
 from conftest import wait_until
+from eagerpipe.send_window import SendWindow
 from eagerpipe.transport import Link, Service
 from numbered_packets import PCAP_HEADER, PCAPNG_HEADER, build_capture, build_record, make_names, read_delivery
 from stream_results import SMALL_CLUSTER
@@ -321,3 +322,40 @@ def test_tap_bounds_its_unacknowledged_bytes(cluster, monkeypatch):
     send_names(eagerpipe.Cluster(cluster.directory), "stream", make_names("query", 5000))
     # No acknowledgment has shown the link's rate before the first large frame.
     assert next(size for size in frame_sizes if size > 1000) <= 32 << 10
+
+
+@pytest.mark.parametrize("bytes_per_s", [25_000, 2_500_000])
+@pytest.mark.parametrize("later_round_trip_s", [0.02, 0.6, 0.8, 2])
+def test_send_window_fills_a_link_whose_round_trip_rises(bytes_per_s, later_round_trip_s):
+    """In virtual time. The round trip changes after 10 s, and the second minute is measured."""
+    window, acknowledgment_times, time_s, idle_time_s = SendWindow(), deque(), 0, 0
+    sent_bytes = max_queue_delay_s = 0
+    while time_s < 120:
+        while not window.is_full():
+            size = min(window.get_frame_bytes(), 128 << 10)
+            window.record_frame(size, time_s)
+            idle_time_s = max(idle_time_s, time_s) + size / bytes_per_s
+            acknowledgment_times.append(idle_time_s + (later_round_trip_s if time_s > 10 else 0.02))
+            sent_bytes += size * (time_s > 60)
+            max_queue_delay_s = max(max_queue_delay_s, idle_time_s - time_s)
+        time_s = acknowledgment_times.popleft()
+        window.acknowledge_frames(1, time_s)
+    assert sent_bytes > 60 * bytes_per_s / 2
+    assert max_queue_delay_s < later_round_trip_s + 2
+
+
+def test_only_send_file_declares_stored_input(cluster, monkeypatch):
+    """Without the flag, it would wait for days while tombstones fill their share of the log."""
+    flags = []
+    send_item = Link.send_item
+
+    def record_flag(link, message_type, body):
+        flags.extend(body[-1:] if message_type == 1 else b"")
+        send_item(link, message_type, body)
+
+    monkeypatch.setattr(Link, "send_item", record_flag)
+    client = eagerpipe.Cluster(cluster.directory)
+    eagerpipe.Tap(client, "live").disconnect()
+    assert set(flags) == {0}
+    send_names(client, "file", ["query"])
+    assert flags[-1] == 1

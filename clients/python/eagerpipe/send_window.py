@@ -4,9 +4,12 @@ import math
 from collections import deque
 from typing import NamedTuple
 
-_MIN_WINDOW_BYTES = 16 << 10
+_MIN_FRAME_BYTES = 8 << 10
+_MIN_WINDOW_BYTES = 2 * _MIN_FRAME_BYTES
 _MAX_QUEUE_DELAY_S = 0.5
 _MAX_GROWTH_FACTOR = 8
+# A longer path looks like a queue, so the link then drains to measure an older base round trip again.
+_BASE_LIFETIME_S = 10
 
 
 class _Frame(NamedTuple):
@@ -23,15 +26,18 @@ class SendWindow:
         self._frames: deque[_Frame] = deque()
         self._flight_bytes = 0
         self._window_bytes = _MIN_WINDOW_BYTES
-        self._base_round_trip_s = math.inf
+        self._base_round_trip_s = self._base_time = math.inf
+        self._is_draining = False
 
     def is_full(self) -> bool:
-        return self._flight_bytes >= self._window_bytes
+        return self._flight_bytes >= (1 if self._is_draining else self._window_bytes)
 
     def get_frame_bytes(self) -> int:
-        return self._window_bytes // 2
+        return self._window_bytes // 2 if self._frames else _MIN_FRAME_BYTES
 
     def record_frame(self, size: int, time_s: float) -> None:
+        if self._is_draining:
+            self._is_draining, self._base_time = False, time_s
         self._flight_bytes += size
         self._frames.append(_Frame(size, time_s, self._flight_bytes))
 
@@ -40,8 +46,12 @@ class SendWindow:
         for _ in range(min(frame_count, len(self._frames))):
             frame = self._frames.popleft()
             self._flight_bytes -= frame.size
-            self._base_round_trip_s = min(self._base_round_trip_s, time_s - frame.send_time)
-            delay_s = time_s - frame.send_time - self._base_round_trip_s
-            factor = _MAX_QUEUE_DELAY_S / max(delay_s, _MAX_QUEUE_DELAY_S / _MAX_GROWTH_FACTOR)
-            min_bytes = _MIN_WINDOW_BYTES if delay_s > _MAX_QUEUE_DELAY_S else self._window_bytes
-            self._window_bytes = max(int(frame.flight_bytes * factor), min_bytes)
+            round_trip_s = time_s - frame.send_time
+            if frame.flight_bytes == frame.size:  # It has waited behind no bytes of this link.
+                self._base_round_trip_s, self._base_time = round_trip_s, time_s
+            self._base_round_trip_s = min(self._base_round_trip_s, round_trip_s)
+            target_s = self._base_round_trip_s + _MAX_QUEUE_DELAY_S
+            is_late = round_trip_s > target_s
+            self._is_draining |= is_late and time_s > self._base_time + _BASE_LIFETIME_S
+            size = int(frame.flight_bytes * target_s / max(round_trip_s, target_s / _MAX_GROWTH_FACTOR))
+            self._window_bytes = max(size, _MIN_WINDOW_BYTES if is_late else self._window_bytes)

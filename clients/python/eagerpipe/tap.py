@@ -33,6 +33,8 @@ _taps: "weakref.WeakSet[Tap]" = weakref.WeakSet()
 class Tap:
     """Opens the latest generation of `name`. Sending continues at `position`. It displaces no running tap."""
 
+    _is_stored_input = False
+
     def __init__(self, cluster: Cluster, name: str) -> None:
         self.generation = _LATEST_GENERATION
         self.position = Position()
@@ -180,6 +182,7 @@ class Tap:
         """Returns False after a busy reply."""
         self._session += 1
         numbers = pack("IQI??B", self.generation, self._tap_id, self._session, self._is_opened, True, _CRC32_PAIR)
+        numbers += pack("??", False, self._is_stored_input)
         link.send_item(_OPEN_STREAM, pack_string(self._cluster.tenant) + pack_string(self._name) + numbers)
         if opened := _wait_for_reply(link):
             generation, position = opened.read_number("I"), Position(*opened.read_numbers("QQQ?"))
@@ -195,9 +198,15 @@ class Tap:
         return self._is_open_on_link
 
 
+class _FileTap(Tap):
+    """Ingress refuses it, instead of replying busy for days, while tombstones fill their share of the log."""
+
+    _is_stored_input = True
+
+
 def send_file(cluster: Cluster, name: str, file: BinaryIO, chunk_bytes: int = 1_000_000) -> int:
     """Sends the part of `file` that the generations of `name` lack. Returns the generation that has its end."""
-    with Tap(cluster, name) as tap:
+    with _FileTap(cluster, name) as tap:
         while True:
             generations = {generation.number: generation for generation in tap._generations}
             generations.setdefault(tap.generation, Generation(tap.generation, tap.position, False))
