@@ -104,6 +104,20 @@ TEST(StallTest, BackfillOnSlowSinkPortsLetsStreamsCatchUp) {
   EXPECT_TRUE(report["passed"]) << bench::format_report(report);
 }
 
+// Some partitions have their only copy behind the slow ports.
+TEST(KnownIssue, CrashBesideAHolderWithVerySlowPortsKeepsTheStallLimit) {
+  constexpr std::string_view kPatch = R"({
+    "duration_s": 12, "drain_timeout_s": 90, "partition_count": 128,
+    "faults": [
+      {"at_s": 3, "action": "set_port_rate", "rate_factor": 0.02, "target": {"roles": ["ingress"], "select": "first"}},
+      {"at_s": 3.5, "action": "crash_node", "target": {"roles": ["ingress"], "select": "busiest_never_failed"}}]})";
+  double stall_s = 0;
+  for (int seed_offset = 0; seed_offset < 10 && stall_s <= 10; ++seed_offset) {
+    stall_s = run_patched_scenario(kPatch, spdlog::level::off, seed_offset)["metrics"]["max_stall_s"];
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
+}
+
 // After both faults, the load is at most two thirds of each role's port capacity.
 TEST(KnownIssue, SlowNodesCauseNoBusyReplyWhileCapacitySuffices) {
   const bench::Report report = run_patched_scenario(R"({

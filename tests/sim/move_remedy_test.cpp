@@ -2,6 +2,7 @@
 
 #include "bench/check/report.h"
 #include "sim/scenario/simulated_scenario.h"
+#include "tests/sim/scripted_cluster.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -34,6 +35,22 @@ TEST(MoveRemedyTest, BalancingPausesWhileAStageIsOverloaded) {
                        {"name": "surge", "count": 20, "total_mbit_s": 110, "max_chunk_bytes": 4000000,
                         "flush_interval_ms": 1000, "tenant": "surge", "active_interval_s": [3, 20]}],
     "pass_criteria": [{"metric": "partition_move_count", "interval_s": [8, 20], "max": 0}]})");
+}
+
+using SinkMoveTest = ScriptedClusterTest;
+
+TEST_F(SinkMoveTest, StreamLeavesAFormerPrimaryThatDoesNotCloseItsRoute) {
+  add_stream(200, 1000, 50ms);
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(1s);
+  SimulatedNode& former_primary = get_holder(kSinkRole, 0);
+  ASSERT_EQ(execute_request("drain_node", {{"name", former_primary.get_name()}}).status, ExitCode::kSuccess);
+  ASSERT_TRUE(wait_until([&] { return &get_holder(kSinkRole, 0) != &former_primary; }));
+  // It does not learn of the new map, and no link to it times out in this time.
+  former_primary.set_paused(true);
+  simulation_.run_for(600ms);
+  EXPECT_GT(get_holder(kSinkRole, 0).send_role_request("status", {}).front()["result_count"], 5);
 }
 
 }  // namespace

@@ -96,6 +96,8 @@ TEST_F(TapRestartTest, NewPrimaryReservesNoStreamForATapThatHasLeftLongAgo) {
   const std::string backup_name = get_holder(kIngressRole, 1).get_name();
   execute_request("drain_node", {{"name", get_holder(kIngressRole, 0).get_name()}});
   ASSERT_TRUE(wait_until([&] { return get_holder(kIngressRole, 0).get_name() == backup_name; }));
+  // The former primary would open the stream until it has the new map.
+  simulation_.run_for(500ms);
   OpeningTap restarted_tap(cluster_->create_client("restarted"));
   restarted_tap.open_stream("name", true);
   simulation_.run_for(1s);
