@@ -44,14 +44,14 @@ of each link's queue, showed two more causes:
 
 | Cause | Fix | Mean stall, cumulative |
 | --- | --- | --- |
-| The last stage filled the stream windows of results that the sink held back, 2.5 MB per sink. Replication got 32 kB/s of that port | An excess channel of a congested link uses a quarter of its window | 5.3 s |
+| The last stage filled the stream windows of results that the sink held back, 2.5 MB per sink. Replication got 32 kB/s of that port | An excess channel to a sink on a congested link uses a quarter of its window | 5.3 s |
 | In the 5 s before the first busy reply, 40 to 70 partitions moved. Each cost a backfill, and each of its routes a commit of several seconds | Sink balancing pauses for up to 8 s when all shards get a queue | 4.3 s |
 
 | Failed | Result |
 | --- | --- |
 | A route that waits for its fence entry reports progress | No gain |
 | Excess frames pause by the mean delay alone, without the latest sample | Shorter queues in a unit test. But a paused link has few samples, so its pause outlasted the queue: generated seed 9,400,019 stalled for 9.3 instead of 7.7 s on average, and delivered 4% less |
-| The reduced window for a link with one or two channels | A backfill took 30% longer |
+| The reduced window on every link | A backfill took 30% longer. Between stages with slow ports, generated seed 9,500,025 delivered 5% less |
 | A late stream declines planned moves | No gain |
 | Surplus results also wait while a consumer's link is congested | 4.4 instead of 4.5 s |
 | Windows shrink at 100 instead of 500 ms of queue | 15 instead of 37 s at 3 Mb/s, but 11 instead of 7.6 s at 5 Mb/s. Replication has fewer links than its competitors, so it lost most |

@@ -18,6 +18,8 @@ struct TrafficShare {
   /// Bytes per second. Backlogged flows of one class are served in proportion to it.
   uint32_t weight = kMaxWeight;
   bool is_excess = false;
+  /// The receiver holds excess data back while its replication is congested. This describes one hop, and is not sent.
+  bool is_paced_by_receiver = false;
 
   TrafficClass get_class() const { return is_excess ? TrafficClass::kExcess : TrafficClass::kLive; }
 

@@ -510,7 +510,7 @@ void TapStream::update_share(bool has_chunk) {
   if (std::exchange(is_idle_, !has_chunk) && !channel_->is_in_transit()) {
     catch_up_end_time_ = {};
   }
-  channel_->set_share({.is_excess = client_.loop_.get_time() < catch_up_end_time_});
+  channel_->set_share({.is_excess = client_.loop_.get_time() < catch_up_end_time_, .is_paced_by_receiver = true});
 }
 
 size_t TapStream::plan_piece() {

@@ -264,8 +264,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
   uint64_t get_window_bytes() const {
     const uint64_t bytes = owner_->stream_window_bytes_ * window_factor_;
     // Excess data that only waits at the receiver would take a congested port from the live traffic of other links.
-    // The one window of a backfill or a sole transfer takes little, and a smaller one would leave the link idle.
-    return get_share().is_excess && owner_->is_congested_ && owner_->channels_.size() > 2
+    return get_share().is_excess && get_share().is_paced_by_receiver && owner_->is_congested_
                ? std::max<uint64_t>(bytes / kExcessWindowDivisor, kMinStreamWindowBytes)
                : bytes;
   }

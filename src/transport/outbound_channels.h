@@ -42,7 +42,8 @@ class OutboundChannels {
 
   /// While paused, excess channels get only their minimum share of the frames that live ones need.
   void set_excess_paused(bool is_paused) { is_excess_paused_ = is_paused; }
-  /// While a port of the link has a queue, excess channels use only a part of their stream windows.
+  /// While a port of the link has a queue, excess channels that their receiver paces use only a part of their stream
+  /// windows.
   void set_congested(bool is_congested) { is_congested_ = is_congested; }
   /// The key of the channel whose turn it is, if any may send.
   std::optional<uint64_t> find_next_key();

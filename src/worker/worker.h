@@ -29,6 +29,7 @@ class Worker final : public Role {
   uint32_t get_loaded_version() const { return loaded_version_; }
 
   std::optional<NodeSelector::Choice> choose_next_hop(const RouteOpen& route);
+  bool is_last_stage() const { return !selector_; }
   bool has_move_target(ShardId source, double byte_rate) {
     return !selector_ || selector_->has_move_target(source, byte_rate);
   }

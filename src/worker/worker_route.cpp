@@ -148,7 +148,9 @@ void WorkerRoute::report_progress() {
 }
 
 std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input_bytes) {
-  output_->set_share(get_share());
+  TrafficShare share = get_share();
+  share.is_paced_by_receiver = worker_.is_last_stage();
+  output_->set_share(share);
   const size_t writable_bytes = output_->get_writable_bytes();
   if (writable_bytes == 0) {
     is_blocked_ = true;

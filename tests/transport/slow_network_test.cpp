@@ -240,7 +240,7 @@ TEST_F(SlowNetworkTest, BlockedExcessChannelTakesLittleOfACongestedPort) {
   simulation.run_for(3s);
   const TestSender& live_sender = link.open(2, kEndless);
   TestSender& excess_sender = link.open(1);
-  excess_sender.channel->set_share({.is_excess = true});
+  excess_sender.channel->set_share({.is_excess = true, .is_paced_by_receiver = true});
   excess_sender.send(kEndless);
   simulation.run_for(10s);
   EXPECT_LT(excess_sender.sent_bytes, live_sender.sent_bytes / 3);
