@@ -189,7 +189,9 @@ void IngressStream::abort() {
 }
 
 bool IngressStream::apply_sink_position(const RouteAttached& attached) {
-  is_unverified_ = false;
+  // No chunk can get a result while the sink is behind the checkpoint, so none is accepted.
+  is_unverified_ &=
+      attached.committed_count < log_.get_checkpoint().position.next_sequence && !log_.get_record().is_aborted;
   const StreamPosition& accepted = log_.get_accepted_position();
   // The sink stores a piece only once its chunk is accepted, and would skip that much of another chunk's result.
   const uint64_t begun_count = attached.committed_count + (attached.has_partial_result ? 1 : 0);

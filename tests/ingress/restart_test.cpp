@@ -6,10 +6,11 @@ namespace {
 
 class IngressRestartTest : public IngressFixture {
  protected:
-  void restart_cluster() {
+  void restart_cluster(const std::function<void()>& edit_disks = [] {}) {
     for (SimulatedNode& node : cluster_->get_nodes()) {
       node.stop(false);
     }
+    edit_disks();
     for (SimulatedNode& node : cluster_->get_nodes()) {
       node.start();
     }
@@ -43,6 +44,32 @@ TEST_F(IngressRestartTest, IdleStreamCanBeClosed) {
   simulation_.run_for(15s);
   send_stream_request("close_stream");
   EXPECT_TRUE(poll_until([&] { return describe_stream()["state"] == "finished"; }, 2s));
+}
+
+TEST_F(IngressRestartTest, StreamWhoseCheckpointIsAheadOfTheSinkAcceptsNoChunk) {
+  add_stream(2, 100'000, 45s, 2s);
+  start_cluster();
+  cluster_->start_load();
+  cluster_->consumer.reset();
+  simulation_.run_for(1s);
+  SimulatedNode* const holders[] = {&get_holder(kSinkRole, 0), &get_holder(kSinkRole, 1)};
+  const std::array old_logs{holders[0]->get_disk().logs, holders[1]->get_disk().logs};
+  simulation_.run_for(39s);
+  ASSERT_EQ(describe_stream()["checkpoint_count"], 1);
+
+  history_->permit_loss(kSinkRole);
+  restart_cluster([&] {
+    holders[0]->get_disk().logs = old_logs[0];
+    holders[1]->get_disk().logs = old_logs[1];
+  });
+  simulation_.run_for(20s);
+  const nlohmann::json stream = describe_stream();
+  ASSERT_TRUE(stream["problem"].get<std::string>().starts_with("data was lost")) << stream;
+  EXPECT_EQ(stream["accepted_count"], 1);
+
+  history_->permit_abort(0);
+  send_stream_request("abort_stream");
+  EXPECT_TRUE(poll_until([&] { return describe_stream()["state"] == "finished"; }));
 }
 
 TEST_F(IngressRestartTest, StreamThatAFullSinkHasNeverTakenContinues) {
