@@ -7,6 +7,6 @@ its state will grow, so admission cannot reserve it. State that does not fit twi
 data; a larger `log.limit_bytes` or `stream abort` ends the wait.
 
 **Attempts.** None for 0.3.0. [Earlier](ingress-log-space.md), a banker's rule on measured sizes left 34 of 48 schedules stuck. Below a quarter
-of the capacity, the randomized backoff remains without a proof; 60 of 60 `large_checkpoints` schedules pass.
+of the capacity, the [claims](bug-shared-holder-deadlock.md) that replaced the randomized backoff have no proof either; 60 of 60 `large_checkpoints` schedules pass.
 
 **Test.** `KnownIssue.StreamWhoseStateTakesMostOfTheLogFinishes`, expected to fail.
