@@ -20,6 +20,9 @@ events per second. Each protocol has its own table, in milliseconds (`DecodeStag
 **UA6.** An answer passes the VLANs in reverse order, so it had another flow than its query. A flow that has had a copy now reports its events
 as the original's. Dropping them instead would lose an answer that only one VLAN has (`MirroredAnswerHasTheFlowOfItsQuery`).
 
+**VA2.** That first applied to all of the flow's events for 30 s, also to lookups that were not mirrored. It now applies only to the answer of
+a query that was a copy (`LookupAfterAMirroredOneKeepsItsOwnFlow`).
+
 **UA7.** Segments that had waited on reused ports moved the tables' time back, which expired entries. That time now ignores steps back of up to
 two minutes (`DelayedPayloadMakesNoMirroredEventRepeat`).
 

@@ -24,4 +24,7 @@ request now decides (`Http2.LongPollKeepsItsStatusWhileTheServerLags`). And a Cl
 analyzer, which now stays until that response (`LateDetection.ConnectHasItsStatusIfTheTunneledBytesPrecedeIt`). In a one-way capture, the
 CONNECT's event therefore comes at the flow's end, like that of any request.
 
+**VA1.** A model tester showed that 29,000 such one-way tunnels filled the state, which stopped other flows. Trimming now ends their wait too
+(`DecodeStage.TunnelsWithoutAResponseStopNoDecoding`).
+
 **Tests.** `PacketLoss.LaggingDirectionOfABusyConnectionLosesNoStatus` and `MessagesThatWaitForALaggingDirectionStopNoDecoding`.

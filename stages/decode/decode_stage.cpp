@@ -225,7 +225,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     write_record(output, record, {reinterpret_cast<const uint8_t*>(&sizes), tail.empty() ? 0 : sizeof sizes});
     if (record.is_final() && find_flow(summary.flow_index) != nullptr) {
       flows_[summary.flow_index] = {};
-      large_flow_indexes_.erase(summary.flow_index);
+      trimmable_flow_indexes_.erase(summary.flow_index);
       if (--flow_count_ == 0) {
         flows_ = decltype(flows_)();
       }
@@ -233,19 +233,18 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   }
 
   void add_buffered_bytes(uint32_t flow_index) {
-    const size_t size = flows_[flow_index].get_buffered_bytes();
-    buffered_bytes_ += size;
-    if (size > kMaxWaitingCount * sizeof(HttpMessage)) [[unlikely]] {
-      large_flow_indexes_.insert(flow_index);
+    buffered_bytes_ += flows_[flow_index].get_buffered_bytes();
+    if (flows_[flow_index].may_have_queue()) [[unlikely]] {
+      trimmable_flow_indexes_.insert(flow_index);
     }
   }
 
   /// Trimming a queue costs only statuses, so it comes first.
   void enforce_buffer_limit(StageOutput& output) {
-    while (buffered_bytes_ > settings_.max_buffered_bytes && !large_flow_indexes_.empty()) {
-      const uint32_t index = *large_flow_indexes_.begin();
+    while (buffered_bytes_ > settings_.max_buffered_bytes && !trimmable_flow_indexes_.empty()) {
+      const uint32_t index = *trimmable_flow_indexes_.begin();
       update_flow(index, last_payload_ns_, output, std::mem_fn(&FlowDecoder::trim_queues));
-      large_flow_indexes_.erase(index);
+      trimmable_flow_indexes_.erase(index);
     }
     if (buffered_bytes_ > settings_.max_buffered_bytes) {
       evict_largest_buffers(output);
@@ -277,7 +276,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   /// Indexed by flow_index.
   std::vector<FlowDecoder> flows_;
   /// Includes each flow that has a queue to trim.
-  absl::btree_set<uint32_t> large_flow_indexes_;
+  absl::btree_set<uint32_t> trimmable_flow_indexes_;
   MirrorFilter mirror_filter_;
   /// It and its segment's records are in one chunk, so it is no part of a snapshot.
   std::optional<TcpPositionRecord> position_;

@@ -101,6 +101,7 @@ void FlowDecoder::process_gap(Direction direction, uint64_t gap_bytes, AnalyzerC
 }
 
 void FlowDecoder::trim_queues(AnalyzerContext& context) {
+  stop_proxy_analyzer(context);
   visit_analyzer([&](auto& analyzer) { analyzer.trim_queues(context); });
 }
 

@@ -33,6 +33,10 @@ class FlowDecoder {
   void resume_payload(Direction direction, ByteView payload, AnalyzerContext& context);
   void process_gap(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);
 
+  /// Whether trim_queues can free memory. It can also be true for a flow without a long queue.
+  bool may_have_queue() const {
+    return proxy_analyzer_ != nullptr || get_buffered_bytes() > kMaxWaitingCount * sizeof(HttpMessage);
+  }
   void trim_queues(AnalyzerContext& context);
   /// Emits pending events and releases the analyzers' buffers. The flow keeps its protocol.
   void stop_decoding(AnalyzerContext& context);

@@ -5,6 +5,8 @@
 #include <cereal/types/memory.hpp>
 #include <xxhash.h>
 
+#include "stages/decode/dns_message.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -73,11 +75,19 @@ bool MirrorFilter::filter_udp_event(EventRecord& event, ByteView fields, ByteVie
   const uint64_t fingerprint = compute_fingerprint(flow, fields, XXH3_64bits(datagram.data(), datagram.size()));
   const Entry entry{get_network(flow), static_cast<uint64_t>(event.time_ns)};
   const UdpEntry* const other = state.udp_events.find(fingerprint, time_ms);
-  if (other != nullptr && are_copies(other->entry, entry, kMaxUdpDelayMs)) {
-    add_entry(state.origins, flow.flow_id, other->origin, time_ms, kOriginLifetimeMs);
+  const bool is_copy = other != nullptr && are_copies(other->entry, entry, kMaxUdpDelayMs);
+  const bool is_dns = event.event_type == EventType::kDns && datagram.size() >= kDnsHeaderBytes;
+  const bool is_query = is_dns && get_dns_direction(datagram) == kToServer;
+  const uint64_t lookup_key = XXH3_64bits_withSeed(datagram.data(), 2, flow.flow_id);
+  const Origin* const origin = is_dns ? state.origins.find(lookup_key, time_ms) : nullptr;
+  if (is_query && (is_copy || origin != nullptr)) {
+    const Origin own_origin{flow.flow_id, flow.vlan_ids, flow.tunnel_id, flow.tunnel_type};
+    add_entry(state.origins, lookup_key, is_copy ? other->origin : own_origin, time_ms, kOriginLifetimeMs);
+  }
+  if (is_copy) {
     return true;
   }
-  if (const Origin* const origin = state.origins.find(flow.flow_id, time_ms)) {
+  if (!is_query && origin != nullptr) {
     flow.flow_id = origin->flow_id;
     flow.vlan_ids = origin->vlan_ids;
     flow.tunnel_id = origin->tunnel_id;

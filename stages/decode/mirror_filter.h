@@ -18,8 +18,8 @@ class MirrorFilter {
   bool is_tcp_copy(const EventRecord& event, ByteView fields, uint32_t first_sequence_number, uint32_t event_index,
                    int64_t stream_time_ns);
 
-  /// A copy is an event that such a flow just had for the same `datagram`. A reply passes the VLANs in reverse order,
-  /// so after a copy, the flow's events get the flow ID, VLANs and tunnel of the original. Returns true for a copy.
+  /// Returns whether such a flow just had this event for the same `datagram`. An answer passes the VLANs in reverse
+  /// order, so that of a DNS query which was a copy gets the flow ID, VLANs and tunnel of the original.
   bool filter_udp_event(EventRecord& event, ByteView fields, ByteView datagram, int64_t stream_time_ns);
 
   size_t get_state_bytes() const;
@@ -51,7 +51,7 @@ class MirrorFilter {
     /// The stream's latest events, by fingerprint.
     ExpiringTable<Entry> tcp_events;
     ExpiringTable<UdpEntry> udp_events;
-    /// By the ID of a UDP flow that is a copy.
+    /// By the flow ID and the identifier of a DNS query that was a copy.
     ExpiringTable<Origin> origins;
     int64_t time_ns = 0;
 

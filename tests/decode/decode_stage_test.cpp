@@ -257,5 +257,32 @@ TEST(DecodeStage, DelayedPayloadMakesNoMirroredEventRepeat) {
   EXPECT_EQ(select_events(AnalysisPipeline().run(script), "http").size(), 1U);
 }
 
+TEST(DecodeStage, LookupAfterAMirroredOneKeepsItsOwnFlow) {
+  RecordScript script;
+  FlowIdentity identity = make_identity(kUdp, 53);
+  uint32_t flow = 0;
+  for (const uint16_t vlan_id : {10, 20}) {
+    identity.vlan_ids[0] = vlan_id;
+    flow = script.start_flow(identity);
+    script.add_payload(flow, kToServer, make_dns_query("a.test"));
+  }
+  script.advance_time(5);
+  script.add_payload(flow, kToServer, make_dns_query("b.test"));
+  script.add_payload(flow, kToClient, make_dns_answer("b.test", {}));
+  EXPECT_EQ(collect_values(AnalysisPipeline().run(script), "dns", "/vlan/0"), "[10, 20, 20]"_json);
+}
+
+TEST(DecodeStage, TunnelsWithoutAResponseStopNoDecoding) {
+  RecordScript script;
+  for (uint16_t port = 1000; port < 1100; ++port) {
+    const uint32_t flow = script.start_flow(make_identity(kTcp, port));
+    script.add_payload(flow, kToServer, make_request("CONNECT a.test:443"));
+    script.add_payload(flow, kToServer, make_tls_record(make_client_hello("a.test")));
+  }
+  const Events events = AnalysisPipeline({.decode = {{"max_buffered_bytes", 30'000}}}).run(script);
+  EXPECT_EQ(select_events(events, "anomaly"), Events());
+  EXPECT_EQ(select_events(events, "tls").size(), 100U);
+}
+
 }  // namespace
 }  // namespace eagerpipe
