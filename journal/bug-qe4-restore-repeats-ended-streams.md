@@ -22,3 +22,6 @@ timelines from one backup, let the reader see any subset of them, and return to 
 
 **Tests.** `test_restore_repeats_no_result_of_a_stream_with_many_later_ones` (all four readers; fails without the fix), `EndedOrigins`,
 `test_restarted_reader_recognizes_exactly_the_earlier_results`. `ResultFromBeforeManyIngressPrimariesIsRecognized` is expected to fail.
+
+**Also open (UE3).** A model tester showed that each open stream splits a range, so 17 concurrent streams of a partition with ended ones between them exceed a library's cursors, and 70 a destination's. A range could span the origins
+that have a position of their own. That was not attempted, because dropping such a position would then omit results.

@@ -15,3 +15,6 @@ Microseconds per small result, from one run each on a loaded machine. Python has
 | 64 | 19, 191, 58 | 3, 13, 2 |
 
 **Test.** `test_restarted_reader_recognizes_exactly_the_earlier_results` checks the partial updates. No test measures the time.
+
+**Regression (UE1).** A model tester kept the reference of `get_cursors`. Its indexes advanced and its positions did not, so a restore skipped results. The map now stays current from the first call on. So
+only a C++ reader that has not asked for its cursors has the lower cost. `cursor_client` keeps the reference in the tests of restores.

@@ -11,3 +11,5 @@
 **Limit.** A generation that is stored, deleted and forgotten during one pause leaves no trace in the sink.
 
 **Test.** `ReaderOfOneStreamNoticesTheDeletionOfItsLastResults`.
+
+**UE4.** A model tester showed the same hang with `--all-tenants`. The notice now describes the deleted tenant's stream, and the reader keeps a position per tenant.

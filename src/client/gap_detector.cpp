@@ -29,8 +29,8 @@ void GapDetector::check_result(const ResultHeader& header) {
     throw_gap_error();
   }
   previous_result_ = header;
-  if (header.stream.generation >= position_.first) {
-    position_ = {header.stream.generation, header.sequence + (header.is_partial ? 0 : 1)};
+  if (StreamEnd& end = stream_ends_[header.stream.tenant]; header.stream.generation >= end.position.first) {
+    end = {{header.stream.generation, header.sequence + (header.is_partial ? 0 : 1)}, !header.is_last};
   }
   started_tenants_.emplace(header.cursor.partition, header.stream.tenant);
 }
@@ -42,11 +42,12 @@ void GapDetector::check_missing_results(const ResultsMissing& missing, bool is_c
   is_start_unknown_ |= !is_caught_up;
   if (missing.is_stream_deleted) {
     const std::pair end(missing.stream.generation, missing.next_sequence);
+    auto& [position, is_open] = stream_ends_[missing.stream.tenant];
     // The sink forgets a stream only after its last result.
-    if (is_caught_up && (end > position_ || (end < position_ && previous_result_ && !previous_result_->is_last))) {
+    if (is_caught_up && (end > position || (end < position && is_open))) {
       throw_gap_error();
     }
-    position_ = std::max(position_, end);
+    position = std::max(position, end);
   }
   if (is_caught_up && has_stream_filter_) {
     is_after_deletion_ = true;

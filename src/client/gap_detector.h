@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -18,6 +19,12 @@ class GapDetector {
   void check_missing_results(const ResultsMissing& missing, bool is_caught_up);
 
  private:
+  struct StreamEnd {
+    /// The generation and sequence up to which the results were read, or deleted before that.
+    std::pair<uint32_t, uint64_t> position;
+    bool is_open = false;
+  };
+
   bool has_stream_filter_;
   /// The tenants of each partition whose results the reader has begun.
   std::set<std::pair<PartitionId, std::string>> started_tenants_;
@@ -25,9 +32,8 @@ class GapDetector {
   /// next result then decides.
   std::optional<ResultHeader> previous_result_;
   bool is_after_deletion_ = false;
-  /// If no result follows, the generation and sequence decide up to which the results were read, or deleted before
-  /// that.
-  std::pair<uint32_t, uint64_t> position_;
+  /// By tenant. They decide if no result follows.
+  std::map<std::string, StreamEnd> stream_ends_;
   /// A deletion preceded the read, so the first result may have any sequence.
   bool is_start_unknown_ = false;
 };

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <deque>
+#include <mutex>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -104,9 +105,12 @@ class Consumer::Implementation {
   }
 
   const Cursors& get_cursors() {
-    for (const PartitionId partition : std::exchange(changed_partitions_, {})) {
-      store_progress(partition, returned_progress_[partition], cursors_);
-    }
+    std::call_once(cursor_map_flag_, [this] {
+      is_cursor_map_shared_ = true;
+      for (const auto& [partition, progress] : returned_progress_) {
+        store_progress(partition, progress, cursors_);
+      }
+    });
     return cursors_;
   }
 
@@ -149,9 +153,11 @@ class Consumer::Implementation {
   void advance_cursor(const QueuedItem& item) {
     const PartitionId partition = item.header.cursor.partition;
     PartitionProgress& progress = returned_progress_[partition];
-    progress.index = cursors_[partition] = uncommitted_cursors_[partition] = item.cursor_index;
+    progress.index = uncommitted_cursors_[partition] = item.cursor_index;
     progress.skipped_ranges = item.skipped_ranges;
-    changed_partitions_.insert(partition);
+    if (is_cursor_map_shared_) {
+      store_progress(partition, progress, cursors_);
+    }
   }
 
   void queue_item(const ResultHeader& header) {
@@ -185,8 +191,10 @@ class Consumer::Implementation {
   bool is_result_partial_ = false;
   std::deque<std::string> missing_results_;
   Cursors cursors_;
-  /// Their positions in `cursors_` are outdated. Encoding them takes longer than receiving a small result.
-  std::set<PartitionId> changed_partitions_;
+  /// Encoding positions takes longer than receiving a small result. So `cursors_` is current only from the first
+  /// get_cursors on, whose caller may keep the reference.
+  bool is_cursor_map_shared_ = false;
+  std::once_flag cursor_map_flag_;
   Cursors uncommitted_cursors_;
   std::set<PartitionId> partitions_with_uncommitted_results_;
   /// What one iteration of the loop has received. The loop reads no more until this is empty.

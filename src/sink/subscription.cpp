@@ -466,7 +466,7 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultParti
   }
   if (missing) {
     if (missing->cause == ResultsMissing::Cause::kDeleted && !request_.stream_name.empty() &&
-        !request_.tenant.empty() && missing->stream.tenant == request_.tenant) {
+        !missing->stream.tenant.empty()) {
       partition.describe_deleted_stream(request_.stream_name, *missing);
     }
     missing->committed_index = partition.get_cursor(request_.consumer_id);

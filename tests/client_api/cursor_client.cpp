@@ -15,11 +15,13 @@ int main(int argc, char** argv) try {
     input >> cursors[key];
   }
   eagerpipe::Consumer consumer({.cluster = argv[1]}, argc == 4 ? argv[3] : "", cursors);
+  // A first read asks for its cursors at the end, and a later one keeps the reference.
+  const auto* const kept_cursors = cursors.empty() ? nullptr : &consumer.get_cursors();
   while (const auto result = consumer.read_result()) {
     std::cout << result->lines;
   }
   std::ofstream output(argv[2]);
-  for (const auto& [key, value] : consumer.get_cursors()) {
+  for (const auto& [key, value] : kept_cursors != nullptr ? *kept_cursors : consumer.get_cursors()) {
     output << key << ' ' << value << '\n';
   }
 } catch (const std::exception& error) {

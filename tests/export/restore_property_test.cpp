@@ -204,6 +204,12 @@ TEST(OldExporter, ResultThatItHasStoredIsRecognized) {
   EXPECT_EQ(reserve_event_index_offset(header, progress, {}), 10'000'000);
 }
 
+TEST(RestoreKnownIssue, LossThatAnOldExporterHasStoredIsNotReported) {
+  const PartitionProgress progress{
+      .streams = {load_position_of_old_exporter({.sequence = 9, .stream_id = 8, .origin_id = 1})}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(progress.get_next_sequence(8), 10), "get_next_sequence");
+}
+
 TEST(LineKeys, PiecesAfterARestoreShareAnOffsetAndAnAbortAfterPiecesHasNone) {
   PartitionProgress progress;
   const auto add_piece = [&](uint64_t origin_id, uint32_t piece_index) {

@@ -246,6 +246,7 @@ TEST_F(MissingResultsTest, ReaderOfOneStreamNoticesTheDeletionOfItsLastResults) 
   delete_committed_results();
   EXPECT_THROW(check_deletion(early_detector, "1"), Error);
   EXPECT_NO_THROW(check_deletion(early_detector, "other"));
+  EXPECT_TRUE(read_retained_results({.subscription = {.stream_name = "1"}}).missing_results.at(0).is_stream_deleted);
   EXPECT_THROW(check_deletion(paused_detector, "1"), Error);
   EXPECT_NO_THROW(check_deletion(complete_detector, "1"));
 
