@@ -88,6 +88,17 @@ TEST(KnownIssue, StreamsThatFourFaultsSpareKeepTheirThroughput) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
 }
 
+// An ingress node and one of two decoders pause, while the feature_extraction ports are 84% busy. Most runs miss.
+TEST(KnownIssue, FailureBesideNearlyFullStagePortsKeepsTheStallLimit) {
+  json scenario = generate_scenario(9'400'031).scenario;
+  double stall_s = 0;
+  for (int run_count = 0; run_count < 15 && stall_s <= 10; ++run_count) {
+    stall_s = measure_metric(scenario, "max_stall_s");
+    scenario["seed"] = scenario["seed"].get<int>() + 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
+}
+
 TEST(ScenarioJudgeTest, TellsHighLatencyFromABrokenPromise) {
   GeneratedScenario generated;
   generated.scenario = generated.reference = create_single_path_scenario();
