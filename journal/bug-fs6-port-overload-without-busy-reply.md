@@ -56,7 +56,7 @@ of each link's queue, showed two more causes:
 | Surplus results also wait while a consumer's link is congested | 4.4 instead of 4.5 s |
 | Windows shrink at 100 instead of 500 ms of queue | 15 instead of 37 s at 3 Mb/s, but 11 instead of 7.6 s at 5 Mb/s. Replication has fewer links than its competitors, so it lost most |
 
-**Open.** Busy replies still start after 5 s. At 5 Mb/s, 2 of 72 runs still exceed 10 s. In the one that was traced, a stream shared its partition with
+**Open.** Busy replies still start after 5 s. At 5 Mb/s, none of 48 runs exceeds 10 s (mean 4.1 s), but 1 to 3% did in close variants of the code. In the one that was traced, a stream shared its partition with
 a surge stream, and a consumer reads a partition in order. With ports of 3 Mb/s, which the other tenant alone fills to over 80%, it stalls for 16 to 44 s
 (`OverloadKnownIssue`). None of this was measured on real processes.
 A tenant below its share can still get busy replies for its new streams, for up to 4 s.

@@ -8,7 +8,8 @@
 2 s. That wait shortened no queue, and a stream with more chunks never caught up.
 
 **Fix.** Only surplus results wait: those of new streams in an overload, and backlog above the established rate. `ChunkBegin` has a flag for
-them. A failure's backlog passes the sink as in 0.2.0. The simulated p99 fell from 23 to 28 s to a mean of 2.1 s (six seeds).
+them. A failure's backlog passes the sink as in 0.2.0. The simulated p99 fell from 23 to 28 s to a mean of 2.5 s (six seeds). In one run of the
+tester's script, the lag after the restart stayed under 4 s.
 
 **Failed.** Pacing every excess result at 2.5 times its weight fixed this bug too. But a surge's minimum weight then passed 2.5 times as
 much, and 4 of 12 runs of the surge stalled the other tenant for over 10 s.

@@ -18,10 +18,12 @@ excess traffic ignores the lowest delay of the last 5 to 10 s.
 | Taking any drained sample as the base | Four links into a FIFO port took each other's queue for distance, and doubled it |
 | A drain every 3 s while the delay is constant | In an overload of the sink's ports the mean stall rose from 6.8 to 7.7 s. The interval now doubles up to 24 s |
 
+The tester's script then delivered all of its 60 Mb/s, with a lag of 0.3 s.
+
 **Cost.** A link with a constant queue pauses for two round trips now and then.
 
-**Limits.** One link cannot tell distance from a constant queue that many others keep at a FIFO port. With 20 such links the base rose by up to
-60 ms, and did not drift further in two simulated minutes. A rise under 10 ms is still corrected only while the link is idle.
+**Limits.** One link cannot tell distance from a constant queue that many others keep at a FIFO port. With 20 such links the mean base was up to
+40 ms higher, and did not drift in two simulated minutes. A rise under 10 ms is still corrected only while the link is idle.
 
 **Tests.** `SlowNetworkTest.RoundTripThatRisesUnderLoadGivesTheRateOfANewLink` and `ExcessTrafficContinuesAfterTheRoundTripHasRisen`.
 `ConstantQueueAtAPortIsNotTakenForDistance` is their control.
