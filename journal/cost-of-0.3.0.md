@@ -13,3 +13,16 @@ docs/performance.md. Every run passed all criteria of `kinsale`. Capacity, `send
 
 Half of the increase is in reassembly, which now validates each record's framing and confirms TCP numbers. The fixes were not
 measured one by one.
+
+## Later commits
+
+The same method at 14 Gb/s. Each commit alternated with 0.2.0 on a VM of its own.
+
+| Measure | 0.2.0 | b759b4a | 0.2.0 | 3086736 |
+| --- | --- | --- | --- | --- |
+| Core-s/GB | 6.99, 7.27, 6.69 | 8.22, 8.06, 7.07 | 6.44, 6.65, 6.70 | 7.48, 7.17, 7.30 |
+| p99 ms | 59, 62, 57 | 70, 64, 59 | 57, 57, 58 | 62, 60, 61 |
+| Elephant p99 ms | Under 100 | 114, 125, 83 | 72, 73, 78 | 84, 78, 80 |
+| `analyze` of 2 GB, CPU s | | | 1.31, 1.16, 1.18 | 2.18, 2.06, 1.98 |
+
+b759b4a missed the elephants' limit of 100 ms in two runs, whose CPU time was also high. Its cause was not isolated. Every run of 3086736 passed.
