@@ -26,6 +26,9 @@ a query that was a copy (`LookupAfterAMirroredOneKeepsItsOwnFlow`).
 **UA7.** Segments that had waited on reused ports moved the tables' time back, which expired entries. That time now ignores steps back of up to
 two minutes (`DelayedPayloadMakesNoMirroredEventRepeat`).
 
+**VA3.** After a step back of the clock that time stood still, so a full table evicted at random. Each event now advances it by 10 µs
+(`ManyDatagramsMakeNoMirroredEventRepeat` has such a step).
+
 **Cost.** Up to 512 KiB in the snapshot of a busy stream.
 
 **Tests.** `DecodeStage.DropsMirroredEventsOfABusyStreamAndALateCopy`, `MirroredDatagramGivesOneEvent`,

@@ -128,7 +128,10 @@ MirrorFilter::State& MirrorFilter::update_state(int64_t stream_time_ns) {
     state_ = std::make_unique<State>();
   }
   const uint64_t delay_ns = static_cast<uint64_t>(state_->time_ns) - static_cast<uint64_t>(stream_time_ns);
-  state_->time_ns = delay_ns > kMaxPayloadDelayNs ? stream_time_ns : state_->time_ns;
+  // The time must not stand still, because a full table evicts by it.
+  constexpr uint64_t kEventIntervalNs = 10'000;
+  state_->time_ns =
+      delay_ns > kMaxPayloadDelayNs ? stream_time_ns : static_cast<int64_t>(state_->time_ns + kEventIntervalNs);
   return *state_;
 }
 

@@ -209,6 +209,7 @@ TEST(DecodeStage, ManyDatagramsMakeNoMirroredEventRepeat) {
   constexpr int kQueryCount = 4500;
   const std::string hello = make_tls_record(make_client_hello("a.test"));
   add_flow(kTcp, 443, 10, hello);
+  script.advance_time(-5);  // A step of the capture's clock must not hide the entries' order.
   for (int index = 0; index < kQueryCount; ++index) {
     add_flow(kUdp, 53, 10, make_dns_query(std::to_string(index) + ".test"));
     add_flow(kUdp, 53, 20, make_dns_query(std::to_string(std::max(index - 20, 0)) + ".test"));
