@@ -29,7 +29,8 @@ bool can_force_restore(const ClusterMap& map, const Membership& membership);
 /// Whether most running holders have saved a map of at least `min_version` and `min_ballot`, and at most `stored_map`.
 bool has_write_quorum(const ClusterMap& stored_map, const Membership& membership, uint64_t min_version,
                       uint64_t min_ballot);
-/// Whether the primary of every active sink partition has applied a map of at least `min_version`, and at most `stored_map`.
+/// Whether the primary of every active sink partition has applied a map of at least `min_version`, and at most
+/// `stored_map`.
 bool have_sink_primaries_applied(const ClusterMap& stored_map, const Membership& membership, uint64_t min_version);
 
 }  // namespace eagerpipe

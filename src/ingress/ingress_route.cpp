@@ -327,8 +327,7 @@ bool IngressRoute::is_worth_storing(uint64_t checkpoint_bytes, const StreamPosit
   const uint64_t input_bytes = position.byte_count - previous.position.byte_count;
   const ReplicatedLog& log = stream_.get_ingress().get_log();
   // The sink deletes the results that it has compared, so only a checkpoint keeps a later replay exact (I9).
-  if (const LogUsage usage = log.get_usage(get_partition());
-      controller_.needs_comparison() && usage.used_bytes <= usage.capacity_bytes / 100 * kMaxComparisonUsePercent) {
+  if (controller_.needs_comparison() && !log.get_usage(get_partition()).exceeds_percent(kMaxComparisonUsePercent)) {
     return true;
   }
   // The entries of very small chunks take far more space than their input.

@@ -46,8 +46,8 @@ uint64_t get_free_bytes(const LogUsage& usage) {
   return usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
 }
 
-bool exceeds_percent(uint64_t used_bytes, uint64_t capacity_bytes, uint64_t percent) {
-  return used_bytes > capacity_bytes / 100 * percent;
+LogUsage get_own_usage(const ReplicatedLog& log) {
+  return {log.get_used_bytes(), log.get_capacity_bytes()};
 }
 
 uint64_t get_state_bytes(const TenantUsage& tenant) {
@@ -96,7 +96,7 @@ std::string_view LogAdmission::check_new_stream(const std::string& tenant, uint6
   } else if (usage == tenants_.end() || is_negligible(usage->second->retained_bytes)) {
     max_percent = kMaxSmallTenantUsePercent;
   }
-  if (exceeds_percent(log_.get_used_bytes(), log_.get_capacity_bytes(), max_percent)) {
+  if (get_own_usage(log_).exceeds_percent(max_percent)) {
     return kLogFullReason;
   }
   if (selector_.is_pipeline_full()) {
@@ -201,7 +201,7 @@ std::string_view LogAdmission::check_new_route(IngressStream& stream) const {
 }
 
 bool LogAdmission::is_log_nearly_full() const {
-  return exceeds_percent(log_.get_used_bytes(), log_.get_capacity_bytes(), kBackloggedNewStreamUsePercent);
+  return get_own_usage(log_).exceeds_percent(kBackloggedNewStreamUsePercent);
 }
 
 /// Any backlog may become blocked, which ingress learns only after it has accepted the chunks.
@@ -272,8 +272,7 @@ std::string_view LogAdmission::check_retained_bytes(IngressStream& stream, uint6
   const uint64_t max_percent = retained_bytes > usage.capacity_bytes / kCapacityPerVeryLargeStream
                                    ? kMaxSmallTenantUsePercent
                                    : kMaxReserveUsePercent;
-  if (stream.get_routes().is_waiting_for_sink() ||
-      exceeds_percent(usage.used_bytes + chunk_bytes, usage.capacity_bytes, max_percent)) {
+  if (stream.get_routes().is_waiting_for_sink() || usage.exceeds_percent(max_percent, chunk_bytes)) {
     return kLogFullReason;
   }
   if (!try_claim_reserve(stream, chunk_bytes) || !try_claim_holders(stream, chunk_bytes, usage)) {
@@ -293,11 +292,9 @@ bool LogAdmission::may_exceed_capacity(const IngressStream& stream, uint64_t chu
     return false;
   }
   const LogUsage usage = log_.get_usage(stream.get_log().get_partition());
-  const auto is_below = [&](uint64_t percent) {
-    return !exceeds_percent(usage.used_bytes + chunk_bytes, usage.capacity_bytes, percent);
-  };
-  return (is_negligible(stream.get_tenant_usage().retained_bytes) && is_below(kMaxSmallTenantUsePercent)) ||
-         (chunk_bytes == 0 && is_below(kMaxEmptyChunkUsePercent));
+  return (is_negligible(stream.get_tenant_usage().retained_bytes) &&
+          !usage.exceeds_percent(kMaxSmallTenantUsePercent, chunk_bytes)) ||
+         (chunk_bytes == 0 && !usage.exceeds_percent(kMaxEmptyChunkUsePercent));
 }
 
 /// What a stream retains may all be stage state, which only more input frees. Streams that shared the rest of the log

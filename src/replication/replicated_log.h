@@ -49,6 +49,10 @@ class EntryWriter {
 struct LogUsage {
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;
+
+  bool exceeds_percent(uint64_t percent, uint64_t extra_bytes = 0) const {
+    return used_bytes + extra_bytes > capacity_bytes / 100 * percent;
+  }
 };
 
 /// A read in progress. Destroying it cancels the handler, also from the handler.

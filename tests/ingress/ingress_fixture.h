@@ -7,15 +7,16 @@ namespace eagerpipe::sim {
 /// Adds the operator's requests about one stream.
 class IngressFixture : public ScriptedClusterTest {
  protected:
-  nlohmann::json send_stream_request(std::string_view request, const std::string& name = "stream0") {
+  nlohmann::json send_stream_request(std::string_view request, const std::string& name = "stream0",
+                                     std::string_view tenant = kDefaultTenant) {
     const std::vector<nlohmann::json> answers =
-        get_holder(kIngressRole, 0).send_role_request(request, {{"tenant", kDefaultTenant}, {"name", name}});
+        get_holder(kIngressRole, 0).send_role_request(request, {{"tenant", tenant}, {"name", name}});
     return answers.empty() ? nlohmann::json() : answers.front();
   }
 
   /// Null while no primary has the stream.
-  nlohmann::json describe_stream(const std::string& name = "stream0") {
-    const nlohmann::json generations = send_stream_request("streams", name);
+  nlohmann::json describe_stream(const std::string& name = "stream0", std::string_view tenant = kDefaultTenant) {
+    const nlohmann::json generations = send_stream_request("streams", name, tenant);
     return generations.empty() ? nlohmann::json() : generations.back();
   }
 

@@ -79,15 +79,13 @@ TEST_F(IngressRestartTest, StreamThatAFullSinkHasNeverTakenContinues) {
   add_stream(45, 100'000, 50ms).tenant = "other";
   start_cluster();
   cluster_->start_load();
-  const nlohmann::json request = {{"tenant", "other"}, {"name", "stream0"}};
-  const auto describe = [&] { return get_holder(kIngressRole, 0).send_role_request("streams", request)[0][0]; };
   simulation_.run_for(15s);
-  ASSERT_EQ(describe()["accepted_count"], 2);
-  ASSERT_EQ(describe()["result_count"], 0);
+  ASSERT_EQ(describe_stream("stream0", "other")["accepted_count"], 2);
+  ASSERT_EQ(describe_stream("stream0", "other")["result_count"], 0);
 
   restart_cluster();
   simulation_.run_for(15s);
-  EXPECT_EQ(describe()["accepted_count"], 3) << describe();
+  EXPECT_EQ(describe_stream("stream0", "other")["accepted_count"], 3) << describe_stream("stream0", "other");
 }
 
 }  // namespace

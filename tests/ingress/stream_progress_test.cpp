@@ -7,7 +7,22 @@
 namespace eagerpipe::sim {
 namespace {
 
-using StreamProgressTest = IngressFixture;
+class StreamProgressTest : public IngressFixture {
+ protected:
+  void recover_from_old_logs(SimulatedNode& primary, SimulatedNode& backup,
+                             const std::map<size_t, DiskImage>& old_logs) {
+    history_->permit_loss(std::string(kIngressRole));
+    history_->permit_abort(0);
+    primary.stop(false);
+    backup.stop(false);
+    primary.get_disk().logs = old_logs;
+    backup.get_disk() = {};
+    primary.start();
+    backup.start();
+    simulation_.run_for(5s);
+    execute_request("recover");
+  }
+};
 using Effect = StageDefect::Effect;
 
 TEST_F(StreamProgressTest, IsolationOfALiveStreamEnds) {
@@ -219,21 +234,19 @@ TEST_F(StreamProgressTest, AbortFreesTheChunksOfAStreamThatAFullSinkHasNeverTake
   add_stream(45, 100'000, 50ms).tenant = "other";
   start_cluster();
   cluster_->start_load();
-  const nlohmann::json request = {{"tenant", "other"}, {"name", "stream0"}};
-  const auto describe = [&] { return get_holder(kIngressRole, 0).send_role_request("streams", request)[0][0]; };
   simulation_.run_for(15s);
-  ASSERT_GT(describe()["accepted_bytes"], 0) << describe();
-  ASSERT_EQ(describe()["result_count"], 0);
+  ASSERT_GT(describe_stream("stream0", "other")["accepted_bytes"], 0) << describe_stream("stream0", "other");
+  ASSERT_EQ(describe_stream("stream0", "other")["result_count"], 0);
 
   history_->permit_abort(0);
-  get_holder(kIngressRole, 0).send_role_request("abort_stream", request);
+  send_stream_request("abort_stream", "stream0", "other");
   simulation_.run_for(2s);
-  EXPECT_EQ(describe()["state"], "closed");
-  EXPECT_EQ(describe()["accepted_bytes"], 0);
+  EXPECT_EQ(describe_stream("stream0", "other")["state"], "closed");
+  EXPECT_EQ(describe_stream("stream0", "other")["accepted_bytes"], 0);
 
   ASSERT_TRUE(cluster_->start_other_consumers());
-  EXPECT_TRUE(poll_until([&] { return describe()["state"] == "finished"; }));
-  EXPECT_EQ(describe()["result_count"], 1);
+  EXPECT_TRUE(poll_until([&] { return describe_stream("stream0", "other")["state"] == "finished"; }));
+  EXPECT_EQ(describe_stream("stream0", "other")["result_count"], 1);
 }
 
 TEST_F(StreamProgressTest, StreamThatHasLostItsChangeOfVersionIsAbortedAndNotReplayed) {
@@ -251,16 +264,7 @@ TEST_F(StreamProgressTest, StreamThatHasLostItsChangeOfVersionIsAbortedAndNotRep
   simulation_.run_for(1s);
   ASSERT_LT(history_->get_result_count(), 200);
 
-  history_->permit_loss(std::string(kIngressRole));
-  history_->permit_abort(0);
-  primary.stop(false);
-  backup.stop(false);
-  primary.get_disk().logs = old_logs;
-  backup.get_disk() = {};
-  primary.start();
-  backup.start();
-  simulation_.run_for(5s);
-  execute_request("recover");
+  recover_from_old_logs(primary, backup, old_logs);
   // The History refuses a result whose state another version has rebuilt.
   ASSERT_TRUE(poll_until([&] { return describe_stream()["state"] == "finished"; }));
   EXPECT_LT(describe_stream()["result_count"], 200);
@@ -278,25 +282,13 @@ TEST_F(StreamProgressTest, StreamIsAbortedIfTheSinkHasPiecesOfAChunkThatIngressH
   SimulatedNode& primary = get_holder(kIngressRole, 0);
   SimulatedNode& backup = get_holder(kIngressRole, 1);
   const auto old_logs = primary.get_disk().logs;
-  const auto describe = [this] {
-    return get_holder(kIngressRole, 0).send_role_request("streams", nlohmann::json::object()).at(0).at(0);
-  };
   simulation_.run_for(5s);
-  ASSERT_EQ(describe()["accepted_count"], 2);
-  ASSERT_EQ(describe()["result_count"], 1);
+  ASSERT_EQ(describe_stream("stream0", "other")["accepted_count"], 2);
+  ASSERT_EQ(describe_stream("stream0", "other")["result_count"], 1);
 
-  history_->permit_loss(std::string(kIngressRole));
-  history_->permit_abort(0);
-  primary.stop(false);
-  backup.stop(false);
-  primary.get_disk().logs = old_logs;
-  backup.get_disk() = {};
-  primary.start();
-  backup.start();
+  recover_from_old_logs(primary, backup, old_logs);
   simulation_.run_for(5s);
-  execute_request("recover");
-  simulation_.run_for(5s);
-  EXPECT_EQ(describe()["state"], "closed");
+  EXPECT_EQ(describe_stream("stream0", "other")["state"], "closed");
 }
 
 TEST_F(StreamProgressTest, AbortNeedsNoStage) {

@@ -33,7 +33,8 @@ TEST(SimulatedScenarioTest, BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFul
     return bench::create_report(
         simulate_scenario(scenario.dump(), {setting}))["metrics"]["min_unaffected_throughput_ratio"];
   };
-  // One elephant chunk changes a run's ratio by 0.026.
+  // One elephant chunk changes a run's ratio by this much.
+  constexpr double kChunkRatio = 0.026;
   constexpr int kSeedCount = 6;
   double paced_sum = 0;
   double unpaced_sum = 0;
@@ -47,6 +48,7 @@ TEST(SimulatedScenarioTest, BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFul
   constexpr double kMinMeanRatio = 0.93;
   EXPECT_GE(paced_sum / kSeedCount, kMinMeanRatio);
   EXPECT_LT(unpaced_sum / kSeedCount, kMinMeanRatio);
+  EXPECT_GT((paced_sum - unpaced_sum) / kSeedCount, kChunkRatio);
 }
 
 TEST(SimulatedScenarioTest, UnfinishedResultsThatFillTheSinkLogAreAllDelivered) {

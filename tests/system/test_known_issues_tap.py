@@ -20,7 +20,7 @@ from numbered_packets import (
 )
 from stream_results import SMALL_CLUSTER
 from test_tap_connections import open_connection, start_listener
-from test_tap_directory import build_lap, overwrite_in_place, pause_within_last_packet, write_backlog_of_two_writers
+from test_tap_directory import build_cycle, overwrite_in_place, pause_within_last_packet, write_backlog_of_two_writers
 from test_tap_identity import write_capture
 from test_tap_incomplete_generations import recover_from_loss_of_ingress, send_and_expire_directory
 from test_tap_recovery import start_tap, write_input
@@ -68,12 +68,12 @@ def test_shared_prefix_is_sent_once(cluster: Cluster) -> None:
 
 @pytest.mark.xfail(strict=True, reason="nothing records the packets that a ring overwrites while no tap runs")
 def test_ring_overwritten_without_a_tap_is_counted_exactly(cluster: Cluster, directory: Path) -> None:
-    for lap in range(3):
+    for cycle in range(3):
         for index in range(2):
-            (directory / f"ring{index}").write_bytes(build_capture(make_names(f"lap{lap}-{index}", 10)))
-        if lap != 1:
+            (directory / f"ring{index}").write_bytes(build_capture(make_names(f"cycle{cycle}-{index}", 10)))
+        if cycle != 1:
             tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory, stderr=subprocess.DEVNULL)
-            wait_for_query(cluster, f"lap{lap}-1-9")
+            wait_for_query(cluster, f"cycle{cycle}-1-9")
             tap.terminate()
             tap.wait(TIMEOUT_S)
     assert read_delivery(cluster).dropped_count == 20
@@ -129,11 +129,11 @@ def test_backlog_of_two_writers_splits_no_flow(cluster: Cluster, directory: Path
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the ledger has no end of the capture that is overwritten"
 )
-def test_ring_that_is_first_read_within_a_lap(cluster: Cluster, directory: Path) -> None:
+def test_ring_that_is_first_read_within_a_cycle(cluster: Cluster, directory: Path) -> None:
     path, names = directory / "ring0", make_names("new", 10)
-    path.write_bytes(build_lap(0, make_names("old", 10)))
+    path.write_bytes(build_cycle(0, make_names("old", 10)))
     for count in (5, 10):
-        overwrite_in_place(path, build_lap(1, names[:count]))
+        overwrite_in_place(path, build_cycle(1, names[:count]))
         cluster.run("send", directory, check=False)
     counts = read_delivery(cluster).counts
     assert [counts[name] for name in names] == [1] * len(names)
@@ -142,7 +142,7 @@ def test_ring_that_is_first_read_within_a_lap(cluster: Cluster, directory: Path)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an incomplete packet's zeros may be a preallocation")
 def test_growing_file_of_zero_payloads_is_read_once(cluster: Cluster, directory: Path) -> None:
     names = make_names("query", 200)
-    content = build_lap(0, names, bytes(30_000))
+    content = build_cycle(0, names, bytes(30_000))
     (directory / "0.pcap").write_bytes(content[:-40_000])
     tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
 

@@ -105,15 +105,15 @@ def test_followed_directory_without_its_ledger_is_compared_or_reported(
 
 
 def test_ring_that_came_round_without_a_tap_is_reported(cluster: Cluster, directory: Path) -> None:
-    for lap in (0, 2):
+    for cycle in (0, 2):
         for index in range(2):
-            (directory / f"ring{index}").write_bytes(build_capture([f"lap{lap}-{index}"]))
+            (directory / f"ring{index}").write_bytes(build_capture([f"cycle{cycle}-{index}"]))
         tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory, stderr=subprocess.PIPE, text=True)
-        wait_for_query(cluster, f"lap{lap}-1")
+        wait_for_query(cluster, f"cycle{cycle}-1")
         tap.terminate()
         stderr = tap.communicate(timeout=TIMEOUT_S)[1]
     assert (tap.returncode, "at least 1 packets are dropped" in stderr) == (1, True)
-    check_delivery(cluster, ["lap0-0", "lap0-1", "lap2-0", "lap2-1"], dropped_count=1)
+    check_delivery(cluster, ["cycle0-0", "cycle0-1", "cycle2-0", "cycle2-1"], dropped_count=1)
 
 
 def test_truncated_last_record_is_counted_once(cluster: Cluster, directory: Path) -> None:
@@ -249,19 +249,19 @@ def test_file_that_is_overwritten_in_place(
     path, names = directory / "ring0", []
     path.touch()
     tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory) if is_followed else None
-    for lap, packet_count in enumerate((2000, 2000, 1500)):
-        lap_names = make_names(f"lap{lap}", packet_count)
-        records = [build_record(name, 1_700_000_000 + 60 * lap, is_pcapng) for name in lap_names]
+    for cycle, packet_count in enumerate((2000, 2000, 1500)):
+        cycle_names = make_names(f"cycle{cycle}", packet_count)
+        records = [build_record(name, 1_700_000_000 + 60 * cycle, is_pcapng) for name in cycle_names]
         content = (PCAPNG_HEADER if is_pcapng else PCAP_HEADER) + b"".join(records)
         with path.open("r+b", buffering=0) as file:
             for part in range(1, 4):
                 file.write(content[file.tell() : len(content) * part // 3])
                 if tap:
-                    wait_for_query(cluster, lap_names[packet_count * part // 3 - 100])
+                    wait_for_query(cluster, cycle_names[packet_count * part // 3 - 100])
                 else:
                     cluster.run("send", directory, check=False)
             file.truncate()
-        names += lap_names
+        names += cycle_names
         wait_for_query(cluster, names[-1]) if tap else cluster.run("send", directory)
     if tap:
         tap.terminate()
@@ -278,12 +278,12 @@ def build_padded_capture(names: list[str], times_s: list[int], padding: bytes) -
 @pytest.mark.parametrize("early_index", [1, 50])
 def test_truncated_file_with_an_equal_end_is_sent_whole(cluster: Cluster, directory: Path, early_index: int) -> None:
     """Its clock steps back to the time of the old capture."""
-    laps = [make_names("lap0", 100), make_names("lap1", 100)]
+    cycles = [make_names("cycle0", 100), make_names("cycle1", 100)]
     times_s = [[1_700_000_100] * 100, [1_700_003_600] * early_index + [1_700_000_000] * (100 - early_index)]
-    for names, lap_times_s in zip(laps, times_s, strict=True):
-        (directory / "ring0").write_bytes(build_padded_capture(names, lap_times_s, b"padding" * 10))
+    for names, cycle_times_s in zip(cycles, times_s, strict=True):
+        (directory / "ring0").write_bytes(build_padded_capture(names, cycle_times_s, b"padding" * 10))
         cluster.run("send", directory)
-    check_delivery(cluster, laps[0] + laps[1])
+    check_delivery(cluster, cycles[0] + cycles[1])
 
 
 def test_writer_in_place_that_pauses_within_the_old_last_packet(cluster: Cluster, directory: Path) -> None:
@@ -367,8 +367,8 @@ def test_truncated_file_with_the_same_traffic_is_sent_whole(cluster: Cluster, di
 def test_ring_that_never_truncates_repeats_nothing_after_clock_steps(cluster: Cluster, directory: Path) -> None:
     path, sent_names = directory / "ring0", []
     path.touch()
-    for lap, (packet_count, time_s) in enumerate([(10, 5000), (8, 9000), (6, 1000), (4, 9060), (10, 9120)]):
-        names = make_names(f"lap{lap}", packet_count)
+    for cycle, (packet_count, time_s) in enumerate([(10, 5000), (8, 9000), (6, 1000), (4, 9060), (10, 9120)]):
+        names = make_names(f"cycle{cycle}", packet_count)
         overwrite_in_place(path, build_padded_capture(names, [1_700_000_000 + time_s] * packet_count, b""))
         cluster.run("send", directory, check=packet_count == 10)
         sent_names += names if packet_count == 10 else names[:-1]
@@ -392,18 +392,18 @@ def test_packets_with_the_old_times_are_sent_or_reported(cluster: Cluster, direc
     check_delivery(cluster, old_names + names, dropped_count=0 if is_truncated else 1)
 
 
-def build_lap(lap: int, names: list[str], padding: bytes = b"") -> bytes:
-    return build_padded_capture(names, [1_700_000_000 + 1000 * lap + index for index in range(len(names))], padding)
+def build_cycle(cycle: int, names: list[str], padding: bytes = b"") -> bytes:
+    return build_padded_capture(names, [1_700_000_000 + 1000 * cycle + index for index in range(len(names))], padding)
 
 
-def test_ring_whose_laps_end_in_the_old_last_packet_repeats_nothing(cluster: Cluster, directory: Path) -> None:
-    path, sent_names = directory / "ring0", [*make_names("lap0", 9), "x" * 40]
-    path.write_bytes(build_lap(0, sent_names))
+def test_ring_whose_cycles_end_in_the_old_last_packet_repeats_nothing(cluster: Cluster, directory: Path) -> None:
+    path, sent_names = directory / "ring0", [*make_names("cycle0", 9), "x" * 40]
+    path.write_bytes(build_cycle(0, sent_names))
     cluster.run("send", directory)
-    for lap in (1, 2, 3):
-        names = make_names(f"lap{lap}", 10)
+    for cycle in (1, 2, 3):
+        names = make_names(f"cycle{cycle}", 10)
         for count in (5, 10):
-            overwrite_in_place(path, build_lap(lap, names[:count]))
+            overwrite_in_place(path, build_cycle(cycle, names[:count]))
             cluster.run("send", directory, check=False)
         sent_names += names[:-1]
     check_delivery(cluster, sent_names, dropped_count=2)
@@ -411,7 +411,7 @@ def test_ring_whose_laps_end_in_the_old_last_packet_repeats_nothing(cluster: Clu
 
 def test_edited_copy_with_the_old_times_and_last_packet_is_sent_whole(cluster: Cluster, directory: Path) -> None:
     for prefix in ("old", "new"):
-        (directory / "capture").write_bytes(build_lap(0, [*make_names(prefix, 10), "last"]))
+        (directory / "capture").write_bytes(build_cycle(0, [*make_names(prefix, 10), "last"]))
         cluster.run("send", directory)
     assert read_delivery(cluster).counts == dict.fromkeys(make_names("old", 10) + make_names("new", 10), 1) | {
         "last": 2
@@ -419,31 +419,31 @@ def test_edited_copy_with_the_old_times_and_last_packet_is_sent_whole(cluster: C
 
 
 def test_preallocated_ring_counts_each_packet_that_it_withholds(cluster: Cluster, directory: Path) -> None:
-    laps = [make_names(f"lap{lap}", 10) for lap in range(3)]
-    for lap, names in enumerate(laps):
-        (directory / "ring0").write_bytes(build_lap(lap, names, bytes(6)).ljust(10_000, b"\0"))
+    cycles = [make_names(f"cycle{cycle}", 10) for cycle in range(3)]
+    for cycle, names in enumerate(cycles):
+        (directory / "ring0").write_bytes(build_cycle(cycle, names, bytes(6)).ljust(10_000, b"\0"))
         cluster.run("send", directory, check=False)
-    check_delivery(cluster, [name for names in laps for name in names[:-1]], dropped_count=2)
+    check_delivery(cluster, [name for names in cycles for name in names[:-1]], dropped_count=2)
 
 
-def test_withheld_lap_of_one_packet_is_counted(cluster: Cluster, directory: Path) -> None:
-    laps = [make_names("lap0", 10), ["sole"], make_names("lap2", 10)]
+def test_withheld_cycle_of_one_packet_is_counted(cluster: Cluster, directory: Path) -> None:
+    cycles = [make_names("cycle0", 10), ["sole"], make_names("cycle2", 10)]
     (directory / "ring0").touch()
-    for lap, names in enumerate(laps):
-        overwrite_in_place(directory / "ring0", build_lap(lap, names))
-        cluster.run("send", directory, check=lap != 1)
-    check_delivery(cluster, laps[0] + laps[2], dropped_count=1)
+    for cycle, names in enumerate(cycles):
+        overwrite_in_place(directory / "ring0", build_cycle(cycle, names))
+        cluster.run("send", directory, check=cycle != 1)
+    check_delivery(cluster, cycles[0] + cycles[2], dropped_count=1)
 
 
 def test_pause_before_the_last_block_repeats_no_packet(cluster: Cluster, directory: Path) -> None:
-    laps = [make_names(f"lap{lap}", 10) for lap in range(2)]
+    cycles = [make_names(f"cycle{cycle}", 10) for cycle in range(2)]
     (directory / "ring0").touch()
-    for lap, names in enumerate(laps):
-        content = PCAPNG_HEADER + b"".join(build_record(name, 1_700_000_000 + lap, True) for name in names)
-        for statistics in (b"", struct.pack("<6I", 5, 24, 0, 1, lap, 24)):
+    for cycle, names in enumerate(cycles):
+        content = PCAPNG_HEADER + b"".join(build_record(name, 1_700_000_000 + cycle, True) for name in names)
+        for statistics in (b"", struct.pack("<6I", 5, 24, 0, 1, cycle, 24)):
             overwrite_in_place(directory / "ring0", content + statistics)
             cluster.run("send", directory, check=False)
-    assert read_delivery(cluster).counts == dict.fromkeys(laps[0] + laps[1], 1)
+    assert read_delivery(cluster).counts == dict.fromkeys(cycles[0] + cycles[1], 1)
 
 
 def write_backlog_of_two_writers(directory: Path) -> None:

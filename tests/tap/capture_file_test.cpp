@@ -140,23 +140,23 @@ TEST_P(PcapFileTest, OnlyAWholePayloadOfZerosIsNoPreallocation) {
 class OverwrittenFileTest : public CaptureFileTest {
  protected:
   /// The packets are 1 us apart, and have random data of 40 to `max_bytes`.
-  std::string build_lap(uint32_t first_time_us, uint32_t max_bytes) {
+  std::string build_cycle(uint32_t first_time_us, uint32_t max_bytes) {
     const bool is_pcapng = GetParam() == Format::kPcapng;
-    std::string lap = capture.substr(0, is_pcapng ? 48 : 24);
+    std::string cycle = capture.substr(0, is_pcapng ? 48 : 24);
     for (uint32_t time_us = first_time_us; time_us < first_time_us + 8; ++time_us) {
       const uint32_t size = 40 + random() % (max_bytes - 39) / 4 * 4;
       std::string packet(size, 0);
       std::ranges::generate(packet, [&] { return static_cast<char>(1 + random() % 255); });
-      lap += is_pcapng ? encode_text(6U, size + 32, 0U, 1U, time_us, size, size) + packet + encode_text(size + 32)
-                       : encode_text(1'700'000'000U, time_us, size, size) + packet;
+      cycle += is_pcapng ? encode_text(6U, size + 32, 0U, 1U, time_us, size, size) + packet + encode_text(size + 32)
+                         : encode_text(1'700'000'000U, time_us, size, size) + packet;
     }
-    return lap;
+    return cycle;
   }
 
-  FileTail write_old_lap(const std::string& lap) const {
-    std::ofstream(path) << lap;
+  FileTail write_old_cycle(const std::string& cycle) const {
+    std::ofstream(path) << cycle;
     const auto file = open_file();
-    read_records(*file, lap.size());
+    read_records(*file, cycle.size());
     return file->compute_tail().value();
   }
 
@@ -183,13 +183,13 @@ TEST_P(OverwrittenFileTest, NoOldByteIsReadAtAnyPauseOrClockStep) {
   constexpr size_t kMaxRecordBytes = 80 + 32;
   for (const uint32_t max_bytes : {40, 80}) {
     for (const uint32_t first_time_us : {10, 96, 103, 107, 200}) {
-      const FileTail tail = write_old_lap(build_lap(100, max_bytes));
-      const std::string lap = build_lap(first_time_us, max_bytes);
+      const FileTail tail = write_old_cycle(build_cycle(100, max_bytes));
+      const std::string cycle = build_cycle(first_time_us, max_bytes);
       // The first packet's time has changed within 68 bytes.
-      for (size_t size = 68; size <= lap.size(); ++size) {
+      for (size_t size = 68; size <= cycle.size(); ++size) {
         SCOPED_TRACE(testing::Message() << max_bytes << ", " << first_time_us << " us, " << size << " bytes");
-        const std::string records = read_after_pause(tail, lap.substr(0, size));
-        ASSERT_TRUE(lap.starts_with(records));
+        const std::string records = read_after_pause(tail, cycle.substr(0, size));
+        ASSERT_TRUE(cycle.starts_with(records));
         const bool has_old_times = first_time_us == 96 || first_time_us == 103;
         ASSERT_TRUE(has_old_times || records.size() + 2 * kMaxRecordBytes >= size);
       }
@@ -198,11 +198,11 @@ TEST_P(OverwrittenFileTest, NoOldByteIsReadAtAnyPauseOrClockStep) {
 }
 
 TEST_P(OverwrittenFileTest, TailIsNeverOfALaterContent) {
-  for (const std::string& later_content : {std::string(), build_lap(200, 40)}) {
-    const std::string lap = build_lap(100, 40);
-    std::ofstream(path) << lap;
+  for (const std::string& later_content : {std::string(), build_cycle(200, 40)}) {
+    const std::string cycle = build_cycle(100, 40);
+    std::ofstream(path) << cycle;
     const auto file = open_file();
-    read_records(*file, lap.size());
+    read_records(*file, cycle.size());
     std::ofstream(path) << later_content;
     EXPECT_FALSE(file->compute_tail());
   }
@@ -215,14 +215,14 @@ TEST_P(OverwrittenFileTest, SearchForNewPacketsDoesNotReadAllOldOnes) {
     std::ifstream("/proc/thread-self/io") >> name >> byte_count;
     return byte_count;
   };
-  const std::string lap = build_lap(100, 40);
-  std::string old_capture = lap;
+  const std::string cycle = build_cycle(100, 40);
+  std::string old_capture = cycle;
   while (old_capture.size() < 10'000'000) {
-    old_capture += lap.substr(GetParam() == Format::kPcapng ? 48 : 24);
+    old_capture += cycle.substr(GetParam() == Format::kPcapng ? 48 : 24);
   }
-  const FileTail tail = write_old_lap(old_capture);
+  const FileTail tail = write_old_cycle(old_capture);
   const size_t start_bytes = count_read_bytes();
-  EXPECT_FALSE(read_after_pause(tail, build_lap(200, 40)).empty());
+  EXPECT_FALSE(read_after_pause(tail, build_cycle(200, 40)).empty());
   EXPECT_GT(count_read_bytes(), start_bytes);
   EXPECT_LT(count_read_bytes() - start_bytes, old_capture.size() / 10);
 }
