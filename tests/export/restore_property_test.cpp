@@ -185,6 +185,18 @@ TEST(RestoreKnownIssue, ResultFromBeforeManyIngressPrimariesIsRecognized) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(progress.has_result(first)), "has_result");
 }
 
+TEST(RestoreKnownIssue, ResultFromBeforeManyConcurrentStreamsIsRecognized) {
+  PartitionProgress progress;
+  const auto make_header = [](uint64_t index, bool is_last) {
+    return ResultHeader{.is_last = is_last, .stream_id = 8 * index, .origin_id = 1000 + index};
+  };
+  // Each open stream splits the range of the ended streams' origins.
+  for (uint64_t index = 1; index < 200; ++index) {
+    progress.add_result(make_header(index, index % 2 == 1), 1);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(progress.has_result(make_header(1, true))), "has_result");
+}
+
 /// Decodes `header` as version 0.2.0 does, and loads the position that its exporter stores after that result.
 ReadPosition load_position_of_old_exporter(const ResultHeader& header) {
   ResultHeader old;

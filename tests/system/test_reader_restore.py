@@ -161,7 +161,8 @@ def test_return_to_later_disks_delivers_their_unread_results(start_cluster, tmp_
     readers.check_queries(sorted(names))
 
 
-def test_restore_repeats_no_result_of_a_stream_with_many_later_ones(start_cluster, tmp_path, database):
+def restore_after_many_later_streams(start_cluster, tmp_path, database) -> tuple[Readers, list[str]]:
+    """Returns the readers, and the sorted names of the queries that they must have."""
     cluster = start_cluster(SMALL_CLUSTER.replace("partition_count = 64", "partition_count = 1"))
     readers = Readers(cluster, tmp_path, database)
     cluster.kill(*(node["name"] for node in cluster.get_nodes("classification")))
@@ -180,7 +181,18 @@ def test_restore_repeats_no_result_of_a_stream_with_many_later_ones(start_cluste
     for name in ("first", "second", "new"):
         wait_for_query(cluster, name)
     readers.read_results()
-    readers.check_query_names(sorted([*names, "new"]))
+    return readers, sorted([*names, "new"])
+
+
+def test_restore_repeats_no_result_of_a_stream_with_many_later_ones(start_cluster, tmp_path, database):
+    readers, names = restore_after_many_later_streams(start_cluster, tmp_path, database)
+    readers.check_query_names(names)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="export remembers the line keys of 8 ended streams")
+def test_restore_renumbers_lines_after_many_later_streams(start_cluster, tmp_path, database):
+    readers, names = restore_after_many_later_streams(start_cluster, tmp_path, database)
+    readers.check_queries(names)
 
 
 def test_old_ingress_disks_repeat_no_finished_stream(start_cluster, tmp_path):
