@@ -287,9 +287,9 @@ class HealthChecker {
       }
       const json& role = shard["role"];
       for (const json& stream : role.contains("stalled_streams") ? role["stalled_streams"] : json()) {
-        report(ExitCode::kDegraded, "stream {:?} of tenant {} has stalled for {:.0f} s: {}",
-               stream["name"].get<std::string>(), stream["tenant"].get<std::string>(), stream["stall_s"].get<double>(),
-               stream["reason"].get<std::string>());
+        report(ExitCode::kDegraded, "generation {} of stream {:?} of tenant {} has stalled for {:.0f} s: {}",
+               stream["generation"].dump(), stream["name"].get<std::string>(), stream["tenant"].get<std::string>(),
+               stream["stall_s"].get<double>(), stream["reason"].get<std::string>());
       }
       for (const json& limit : role.contains("limited_tenants") ? role["limited_tenants"] : json()) {
         health_.warnings.push_back(fmt::format("node {} refuses chunks of tenant {}: {}", name,

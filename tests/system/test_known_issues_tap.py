@@ -119,6 +119,19 @@ def test_unnoticed_expiry_before_a_recovery_is_no_loss(start_cluster: Callable[.
     assert cluster.run("send", directory, check=False).returncode == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both spools of a name share their last position")
+def test_abort_of_a_pipe_of_the_same_name_is_no_loss(cluster: Cluster, directory: Path) -> None:
+    (directory / "first").write_bytes(build_capture(make_names("query", 100)))
+    cluster.run("send", directory)
+    tap = start_tap(cluster, "--stream", directory.name)
+    write_input(tap, build_capture(["pipe"]))
+    wait_for_query(cluster, "pipe")
+    tap.kill()
+    tap.wait()
+    cluster.run("stream", "abort", directory.name)
+    assert cluster.run("send", directory, check=False).returncode == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stream has one packet time, and files are sent whole")
 def test_backlog_of_two_writers_splits_no_flow(cluster: Cluster, directory: Path) -> None:
     write_backlog_of_two_writers(directory)

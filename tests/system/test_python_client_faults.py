@@ -15,7 +15,7 @@ import eagerpipe
 import pytest
 from conftest import wait_until
 from eagerpipe.send_window import SendWindow
-from eagerpipe.transport import Link, Service
+from eagerpipe.transport import SILENCE_TIMEOUT_S, Link, Service
 from numbered_packets import PCAP_HEADER, PCAPNG_HEADER, build_capture, build_record, make_names, read_delivery
 from stream_results import SMALL_CLUSTER
 
@@ -342,6 +342,24 @@ def test_send_window_fills_a_link_whose_round_trip_rises(bytes_per_s, later_roun
         window.acknowledge_frames(1, time_s)
     assert sent_bytes > 60 * bytes_per_s / 2
     assert max_queue_delay_s < later_round_trip_s + 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each window takes the others' queue for its path")
+def test_send_windows_that_share_a_slow_link_keep_its_queue_short():
+    """In virtual time, 20 taps share 1 Mb/s."""
+    bytes_per_s, round_trip_s = 125_000, 0.02
+    acknowledgments = deque((0, SendWindow()) for _ in range(20))
+    time_s = idle_time_s = max_queue_delay_s = 0
+    while time_s < 180:
+        time_s, window = acknowledgments.popleft()
+        window.acknowledge_frames(1, time_s)
+        while not window.is_full():
+            size = window.get_frame_bytes()
+            window.record_frame(size, time_s)
+            idle_time_s = max(idle_time_s, time_s) + size / bytes_per_s
+            acknowledgments.append((idle_time_s + round_trip_s, window))
+            max_queue_delay_s = max(max_queue_delay_s, idle_time_s - time_s)
+    assert max_queue_delay_s < SILENCE_TIMEOUT_S
 
 
 def test_only_send_file_declares_stored_input(cluster, monkeypatch):

@@ -86,6 +86,17 @@ def test_request_whose_answer_is_lost_spares_the_next_generation(start_cluster, 
     assert cluster.run("stream", "abort", "--generation", 2, "site", check=False).returncode == ExitCode.BAD_INPUT
 
 
+def test_status_names_the_generation_of_a_stalled_stream(start_cluster):
+    cluster = start_cluster(CONFIG)
+    send_query(cluster, "first", is_last=True)
+    cluster.kill("decode-0")
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "site") as tap:
+        tap.open_next_generation()
+        tap.send_chunk(build_capture(["second"]))
+    problem = 'generation 1 of stream "site" of tenant default has stalled'
+    wait_until(lambda: problem in cluster.run("status", check=False).stdout, "status names the generation", 20)
+
+
 def test_commands_do_not_deny_the_streams_of_unavailable_partitions(start_cluster):
     cluster = start_cluster(CONFIG)
     send_query(cluster, "first")
