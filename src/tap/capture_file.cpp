@@ -67,7 +67,7 @@ void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
   }
   TimeRange new_times = file.scanner_.get_time_range();
   std::optional<PacketPosition> packet;
-  for (size_t count = 0; count < kMaxUnprovenPacketCount && (packet = file.pass_packet(size)); ++count) {
+  for (size_t count = 0; count < kMaxUnprovenPacketCount && (packet = file.pass_packet(size));) {
     // A capture that no tap has read is not in `times`, but precedes this one.
     const int64_t time_ns = file.scanner_.get_time_ns();
     const bool is_earlier = time_ns < first_time_ns;
@@ -78,6 +78,8 @@ void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
       count = 0;
     } else {
       old_tail_.has_ambiguous_packets |= !is_earlier;
+      // An earlier packet outside the old times may be of a second queue, whose batch can have any length.
+      count += !packet->is_plausible || old.times.contains(time_ns) ? 1 : 0;
     }
   }
   if (const CaptureEnd end = file.compute_end(last_new->file_offset, last_new->file_end_offset, new_times);

@@ -152,6 +152,16 @@ def test_ring_that_is_first_read_within_a_cycle(cluster: Cluster, directory: Pat
     assert [counts[name] for name in names] == [1] * len(names)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy with an edited header has the same bytes")
+def test_ring_whose_header_changes_before_its_packets(cluster: Cluster, directory: Path) -> None:
+    path, names = directory / "ring0", make_names("old", 10)
+    path.write_bytes(build_cycle(0, names))
+    cluster.run("send", directory)
+    overwrite_in_place(path, PCAP_HEADER[:16] + (60_000).to_bytes(4, "little"))
+    cluster.run("send", directory, check=False)
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an incomplete packet's zeros may be a preallocation")
 def test_growing_file_of_zero_payloads_is_read_once(cluster: Cluster, directory: Path) -> None:
     names = make_names("query", 200)

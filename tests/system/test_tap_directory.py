@@ -426,6 +426,17 @@ def test_preallocated_ring_counts_each_packet_that_it_withholds(cluster: Cluster
     check_delivery(cluster, [name for names in cycles for name in names[:-1]], dropped_count=2)
 
 
+def test_ring_loses_no_cycle_after_a_long_batch_of_earlier_packets(cluster: Cluster, directory: Path) -> None:
+    path, names = directory / "ring0", make_names("new", 1600)
+    path.write_bytes(build_cycle(0, make_names("old", 1700)))
+    cluster.run("send", directory)
+    times_s = [1_700_002_000 + (0 if index == 0 else -1 if index <= 1500 else 1) for index in range(len(names))]
+    overwrite_in_place(path, build_padded_capture(names, times_s, b""))
+    cluster.run("send", directory, check=False)
+    counts = read_delivery(cluster).counts
+    assert [counts[name] for name in names[:-1]] == [1] * (len(names) - 1)
+
+
 def test_withheld_cycle_of_one_packet_is_counted(cluster: Cluster, directory: Path) -> None:
     cycles = [make_names("cycle0", 10), ["sole"], make_names("cycle2", 10)]
     (directory / "ring0").touch()
