@@ -14,6 +14,7 @@ from numbered_packets import (
     build_capture,
     build_record,
     build_records,
+    check_delivery,
     make_names,
     read_delivery,
     wait_for_query,
@@ -160,6 +161,18 @@ def test_ring_whose_header_changes_before_its_packets(cluster: Cluster, director
     overwrite_in_place(path, PCAP_HEADER[:16] + (60_000).to_bytes(4, "little"))
     cluster.run("send", directory, check=False)
     assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has no size of a file that ends in zeros")
+def test_preallocated_ring_pauses_at_the_old_end(cluster: Cluster, directory: Path) -> None:
+    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 12)
+    path.write_bytes(build_cycle(0, old_names, b"x" * 200).ljust(10_000, b"\0"))
+    cluster.run("send", directory, check=False)
+    # The ninth new record ends within the last old one.
+    for count in (9, 12):
+        overwrite_in_place(path, build_cycle(1, names[:count], b"y" * 207))
+        cluster.run("send", directory, check=False)
+    check_delivery(cluster, old_names + names)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an incomplete packet's zeros may be a preallocation")
