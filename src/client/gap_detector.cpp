@@ -13,45 +13,62 @@ namespace {
               "them; `eagerpipe export` holds results until it has them");
 }
 
-bool is_successor(const std::optional<ResultHeader>& previous, const ResultHeader& header) {
-  if (!previous || previous->stream_id != header.stream_id) {
-    return (!previous || previous->is_last) && header.sequence == 0 && header.piece_index == 0;
-  }
-  return header.sequence == previous->sequence + (previous->is_partial ? 0 : 1) &&
-         header.piece_index == (previous->is_partial ? previous->piece_index + 1 : 0);
-}
-
 }  // namespace
 
+bool GapDetector::TenantRead::is_next_result(const ResultHeader& header) const {
+  const bool is_first = header.sequence == 0 && header.piece_index == 0;
+  if (!previous_result) {
+    return is_first || is_start_unknown || end == Position(header.stream.generation, header.sequence);
+  }
+  const ResultHeader& previous = *previous_result;
+  if (previous.stream_id != header.stream_id) {
+    return previous.is_last && is_first;
+  }
+  return header.sequence == previous.sequence + (previous.is_partial ? 0 : 1) &&
+         header.piece_index == (previous.is_partial ? previous.piece_index + 1 : 0);
+}
+
+GapDetector::TenantRead& GapDetector::get_read(PartitionId partition, const std::string& tenant) {
+  const auto [read, is_new] = reads_.try_emplace({partition, tenant});
+  if (is_new) {
+    // A deletion of version 0.1.0 names no tenant, and can concern any.
+    read->second = reads_[{partition, ""}];
+  }
+  return read->second;
+}
+
 void GapDetector::check_result(const ResultHeader& header) {
-  if (std::exchange(is_after_deletion_, false) && (previous_result_ || !is_start_unknown_) &&
-      !is_successor(previous_result_, header)) {
+  TenantRead& read = get_read(header.cursor.partition, header.stream.tenant);
+  if (std::exchange(read.is_after_deletion, false) && !read.is_next_result(header)) {
     throw_gap_error();
   }
-  previous_result_ = header;
-  if (StreamEnd& end = stream_ends_[header.stream.tenant]; header.stream.generation >= end.position.first) {
-    end = {{header.stream.generation, header.sequence + (header.is_partial ? 0 : 1)}, !header.is_last};
+  read.previous_result = header;
+  if (!read.end || header.stream.generation >= read.end->first) {
+    read.end = {header.stream.generation, header.sequence + (header.is_partial ? 0 : 1)};
+    read.is_open = !header.is_last;
   }
-  started_tenants_.emplace(header.cursor.partition, header.stream.tenant);
 }
 
 void GapDetector::check_missing_results(const ResultsMissing& missing, bool is_caught_up) {
   if (missing.cause != ResultsMissing::Cause::kDeleted) {
     return;
   }
-  is_start_unknown_ |= !is_caught_up;
+  TenantRead& read = get_read(missing.cursor.partition, missing.stream.tenant);
+  if (!is_caught_up) {
+    read.is_start_unknown = !missing.is_stream_deleted;
+  }
   if (missing.is_stream_deleted) {
-    const std::pair end(missing.stream.generation, missing.next_sequence);
-    auto& [position, is_open] = stream_ends_[missing.stream.tenant];
+    const Position end(missing.stream.generation, missing.next_sequence);
+    const Position position = read.end.value_or(Position());
     // The sink forgets a stream only after its last result.
-    if (is_caught_up && (end > position || (end < position && is_open))) {
+    if (is_caught_up && (end > position || (end < position && read.is_open))) {
       throw_gap_error();
     }
-    position = std::max(position, end);
+    read.end = std::max(position, end);
   }
   if (is_caught_up && has_stream_filter_) {
-    is_after_deletion_ = true;
-  } else if (is_caught_up || started_tenants_.contains({missing.cursor.partition, missing.stream.tenant})) {
+    read.is_after_deletion = true;
+  } else if (is_caught_up || read.previous_result) {
     throw_gap_error();
   }
 }

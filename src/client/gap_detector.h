@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "protocol/consumer_messages.h"
@@ -19,23 +18,28 @@ class GapDetector {
   void check_missing_results(const ResultsMissing& missing, bool is_caught_up);
 
  private:
-  struct StreamEnd {
-    /// The generation and sequence up to which the results were read, or deleted before that.
-    std::pair<uint32_t, uint64_t> position;
+  /// A generation and a sequence.
+  using Position = std::pair<uint32_t, uint64_t>;
+
+  /// The read of one tenant's results in one partition.
+  struct TenantRead {
+    /// A stream filter leaves the cursor behind the other streams' results, so a new link reports their deletion too.
+    /// The next result then decides.
+    std::optional<ResultHeader> previous_result;
+    bool is_after_deletion = false;
+    /// Up to it, the results were read, or deleted before that. It decides if no result follows.
+    std::optional<Position> end;
     bool is_open = false;
+    /// A deletion without a position preceded the read, so the first result may have any sequence.
+    bool is_start_unknown = false;
+
+    bool is_next_result(const ResultHeader& header) const;
   };
 
+  TenantRead& get_read(PartitionId partition, const std::string& tenant);
+
   bool has_stream_filter_;
-  /// The tenants of each partition whose results the reader has begun.
-  std::set<std::pair<PartitionId, std::string>> started_tenants_;
-  /// A stream filter leaves the cursor behind the other streams' results, so a new link reports their deletion too. The
-  /// next result then decides.
-  std::optional<ResultHeader> previous_result_;
-  bool is_after_deletion_ = false;
-  /// By tenant. They decide if no result follows.
-  std::map<std::string, StreamEnd> stream_ends_;
-  /// A deletion preceded the read, so the first result may have any sequence.
-  bool is_start_unknown_ = false;
+  std::map<std::pair<PartitionId, std::string>, TenantRead> reads_;
 };
 
 }  // namespace eagerpipe
