@@ -23,6 +23,6 @@ Taps in separate processes needed [more](bug-many-taps-on-a-slow-link.md).
 chunk to TCP, which filled the queue, and a retransmission then took longer than ingress waits. It now has the C++ client's window of 500 ms. The tester's script, which succeeded
 in 2 of 8 runs, took 13 s in 4 of 4. `test_tap_bounds_its_unacknowledged_bytes` shows it.
 
-**UL1,** found by a model tester in that window: after the round trip had risen by over 0.5 s, the tap took it for its own queue and fell to 16 KiB per round trip. A frame that
-is sent alone now sets the base round trip, and a late link drains every 10 s to send one. Waiting for the window to shrink to one frame failed: it settled at two.
+**UL1,** found by a model tester in that window: after the round trip had risen by over 0.5 s, the tap took it for its own queue and fell to 16 KiB per round trip. The base
+round trip can now rise, [after a backoff](bug-vt1-python-taps-share-a-queue.md). Waiting for the window to shrink to one frame failed: it settled at two.
 `test_send_window_fills_a_link_whose_round_trip_rises` shows it.

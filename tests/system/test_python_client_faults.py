@@ -344,11 +344,11 @@ def test_send_window_fills_a_link_whose_round_trip_rises(bytes_per_s, later_roun
     assert max_queue_delay_s < later_round_trip_s + 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each window takes the others' queue for its path")
-def test_send_windows_that_share_a_slow_link_keep_its_queue_short():
-    """In virtual time, 20 taps share 1 Mb/s."""
-    bytes_per_s, round_trip_s = 125_000, 0.02
-    acknowledgments = deque((0, SendWindow()) for _ in range(20))
+@pytest.mark.parametrize(("tap_count", "bytes_per_s"), [(5, 125_000), (20, 125_000), (200, 2_500_000)])
+@pytest.mark.parametrize("round_trip_s", [0.02, 0.6])
+def test_send_windows_that_share_a_slow_link_keep_its_queue_short(tap_count, bytes_per_s, round_trip_s):
+    """In virtual time."""
+    acknowledgments = deque((0, SendWindow()) for _ in range(tap_count))
     time_s = idle_time_s = max_queue_delay_s = 0
     while time_s < 180:
         time_s, window = acknowledgments.popleft()

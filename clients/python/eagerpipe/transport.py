@@ -129,7 +129,8 @@ class Link:
         while offset < len(body):
             while self._send_window.is_full():
                 self._wait_for_frames()
-            size = min(len(body) - offset, _MAX_ITEM_BYTES, self._send_window.get_frame_bytes())
+            frame_bytes = self._send_window.get_frame_bytes() if message_type == DATA_TYPE else len(body)
+            size = min(len(body) - offset, _MAX_ITEM_BYTES, frame_bytes)
             size = self._wait_for_credit(size, min(size, _MIN_ITEM_BYTES) if message_type == DATA_TYPE else size)
             self._used_credit += _FRAME_CHARGE + _RECORD_HEADER_BYTES + _RECORD_CHARGE + size
             self._sent_channel_charge += _RECORD_CHARGE + size
