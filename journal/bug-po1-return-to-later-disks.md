@@ -18,6 +18,6 @@ would multiply its size for every reader, although only a restore needs them.
 
 **Cost.** After a restore or a recovery, such a reader receives a partition's retained results once more. 16 bytes per range.
 
-**Limit.** `export` keeps 8 ranges per partition, and the libraries' cursors 4. Beyond that, there is only the notice.
+**Limit.** A reader keeps [64 ranges](bug-few-skipped-ranges.md) per partition. Beyond that, there is only the notice.
 
 **Tests.** `test_return_to_later_disks_delivers_their_unread_results`, `ReturnToLaterDisksDeliversTheirUnreadResults`, `RestoreProperty`.

@@ -10,9 +10,9 @@ namespace {
 constexpr uint32_t kKeyStep = 1U << 16;
 /// A JSON number holds such a value exactly.
 constexpr size_t kWordBytes = 6;
-/// Per partition. Callers store the whole map often, so it has less than a reader's memory.
-constexpr size_t kMaxPositionCount = 64;
-constexpr size_t kMaxSkippedRangeCount = 4;
+/// Per partition. With a range of ended origins for each, they take about half of the partition's keys.
+constexpr size_t kMaxPositionCount = 2048;
+/// Besides one per position. Callers store the whole map often, so it has fewer than a reader's memory.
 constexpr size_t kMaxEndedRangeCount = 16;
 
 struct StoredPosition : ReadPosition {
@@ -55,9 +55,10 @@ void store_progress(PartitionId partition, const PartitionProgress& progress, Cu
       positions.push_back({position});
     }
   }
-  const StoredProgress stored{copy_last_elements(progress.skipped_ranges, kMaxSkippedRangeCount),
-                              copy_last_elements(progress.ended_origins, kMaxEndedRangeCount),
-                              copy_last_elements(positions, kMaxPositionCount)};
+  positions = copy_last_elements(positions, kMaxPositionCount);
+  const StoredProgress stored{progress.skipped_ranges,
+                              copy_last_elements(progress.ended_origins, kMaxEndedRangeCount + positions.size()),
+                              std::move(positions)};
   Bytes bytes = stored.is_empty() ? Bytes() : encode(stored.compute_checksum(progress.index), stored);
   const size_t byte_count = bytes.size();
   bytes.resize(byte_count + sizeof(uint64_t));

@@ -8,7 +8,7 @@ constexpr size_t kMaxRangeCount = 64;
 
 }  // namespace
 
-void add_ended_origins(EndedOrigins& ranges, EndedOriginRange range) {
+void add_ended_origins(EndedOrigins& ranges, EndedOriginRange range, size_t open_position_count) {
   std::erase_if(ranges, [&](const EndedOriginRange& other) {
     const bool precedes = other.first_origin_id + other.origin_count == range.first_origin_id;
     const bool follows = range.first_origin_id + range.origin_count == other.first_origin_id;
@@ -21,7 +21,7 @@ void add_ended_origins(EndedOrigins& ranges, EndedOriginRange range) {
     return true;
   });
   ranges.push_back(range);
-  if (ranges.size() > kMaxRangeCount) {
+  while (ranges.size() > kMaxRangeCount + open_position_count) {
     ranges.erase(ranges.begin());
   }
 }

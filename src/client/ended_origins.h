@@ -31,8 +31,8 @@ struct EndedOriginRange {
 /// The last has changed last.
 using EndedOrigins = std::vector<EndedOriginRange>;
 
-/// Merges `range` with its neighbors, and drops the oldest range if there are too many. A dropped range can cause
-/// repeated results, but no omitted ones.
-void add_ended_origins(EndedOrigins& ranges, EndedOriginRange range);
+/// Merges `range` with its neighbors, and drops the oldest ranges if there are too many. A dropped range can cause
+/// repeated results, but no omitted ones. Each position of an open stream can split a range, so it permits another.
+void add_ended_origins(EndedOrigins& ranges, EndedOriginRange range, size_t open_position_count);
 
 }  // namespace eagerpipe

@@ -1,6 +1,7 @@
 #include "client/partition_progress.h"
 
 #include <algorithm>
+#include <optional>
 #include <set>
 #include <utility>
 
@@ -22,9 +23,11 @@ void end_stream(PartitionProgress& progress, const ResultHeader& last) {
     if (!std::exchange(position.is_ended, true) && position.origin_id != 0) {
       // Other disks can have later chunks of an origin, unless it has accepted the last.
       const bool is_final = position.is_of(last) && position.sequence > last.sequence;
-      add_ended_origins(progress.ended_origins, {.first_origin_id = position.origin_id,
-                                                 .first_sequence = position.first_sequence,
-                                                 .end_sequence = is_final ? UINT64_MAX : position.sequence});
+      add_ended_origins(progress.ended_origins,
+                        {.first_origin_id = position.origin_id,
+                         .first_sequence = position.first_sequence,
+                         .end_sequence = is_final ? UINT64_MAX : position.sequence},
+                        std::ranges::count(positions, false, &ReadPosition::is_ended));
     }
   }
   std::set<uint64_t> ended_ids;
@@ -40,19 +43,29 @@ void end_stream(PartitionProgress& progress, const ResultHeader& last) {
   }
 }
 
-/// The position that ends within or directly before the result of `header`, or else the end of `positions`.
-auto find_next_position(auto& positions, const ResultHeader& header) {
+/// What a reader has of a result or a piece.
+struct KnownPart {
+  /// It has the whole result.
+  bool is_whole = false;
+  size_t byte_count = 0;
+  /// Otherwise, the index of the position that ends within or directly before the result, if there is one.
+  std::optional<ptrdiff_t> position_index;
+};
+
+KnownPart find_known_part(const PartitionProgress& progress, const ResultHeader& header, size_t byte_count) {
+  if (progress.has_result(header)) {
+    return {true, byte_count};
+  }
   const auto is_next = [&](const ReadPosition& position) {
     return position.is_of(header) && position.sequence == header.sequence;
   };
   const auto furthest = std::ranges::max_element(
-      positions, {}, [&](const auto& position) { return std::pair(is_next(position), position.byte_count); });
-  return furthest != positions.end() && is_next(*furthest) ? furthest : positions.end();
-}
-
-/// How many of a piece's `byte_count` bytes precede `result_offset`.
-size_t count_bytes_before(uint64_t result_offset, const ResultHeader& header, size_t byte_count) {
-  return std::clamp(result_offset, header.result_offset, header.result_offset + byte_count) - header.result_offset;
+      progress.streams, {}, [&](const auto& position) { return std::pair(is_next(position), position.byte_count); });
+  if (furthest == progress.streams.end() || !is_next(*furthest)) {
+    return {};
+  }
+  const uint64_t end_offset = std::clamp(furthest->byte_count, header.result_offset, header.result_offset + byte_count);
+  return {false, end_offset - header.result_offset, furthest - progress.streams.begin()};
 }
 
 }  // namespace
@@ -73,11 +86,13 @@ size_t PartitionProgress::add_result(const ResultHeader& header, size_t byte_cou
       position.stream_hash = hash_stream(header.stream);
     }
   }
-  if (has_result(header)) {
-    return byte_count;
+  const KnownPart known = find_known_part(*this, header, byte_count);
+  if (known.is_whole) {
+    return known.byte_count;
   }
-  if (const auto known = find_next_position(streams, header); known != streams.end()) {
-    std::rotate(known, known + 1, streams.end());
+  if (known.position_index) {
+    const auto position = streams.begin() + *known.position_index;
+    std::rotate(position, position + 1, streams.end());
   } else {
     if (std::ranges::count(streams, header.stream_id, &ReadPosition::stream_id) >= kMaxPositionCount) {
       streams.erase(std::ranges::find(streams, header.stream_id, &ReadPosition::stream_id));
@@ -88,22 +103,17 @@ size_t PartitionProgress::add_result(const ResultHeader& header, size_t byte_cou
                        .stream_hash = hash_stream(header.stream)});
   }
   ReadPosition& position = streams.back();
-  const size_t known_bytes = count_bytes_before(position.byte_count, header, byte_count);
   position.sequence = header.sequence + (header.is_partial ? 0 : 1);
   position.byte_count = header.is_partial ? std::max(position.byte_count, header.result_offset + byte_count) : 0;
   position.is_ended = false;
   if (header.is_last) {
     end_stream(*this, header);
   }
-  return known_bytes;
+  return known.byte_count;
 }
 
 size_t PartitionProgress::count_known_bytes(const ResultHeader& header, size_t byte_count) const {
-  if (has_result(header)) {
-    return byte_count;
-  }
-  const auto position = find_next_position(streams, header);
-  return position == streams.end() ? 0 : count_bytes_before(position->byte_count, header, byte_count);
+  return find_known_part(*this, header, byte_count).byte_count;
 }
 
 bool PartitionProgress::has_result(const ResultHeader& header) const {

@@ -33,11 +33,11 @@ CredentialKind get_reader_kind(const ClientConfig& config, const std::string& te
 
 const ClusterMap& wait_for_current_map(ClusterConnection& connection, Duration max_wait) {
   connection.wait_for_map();
-  EventLoop& loop = connection.get_loop();
-  const TimePoint deadline = loop.get_time() + max_wait;
-  Timer poll_timer(loop, [&] { connection.stop(); });
-  poll_timer.start_periodic(10ms);
-  while (connection.get_map().get_confirmation_time() == TimePoint() && loop.get_time() < deadline) {
+  const auto stop = [&] { connection.stop(); };
+  const MapView::Subscription subscription(connection.get_map(), stop, MapView::Event::kConfirmation);
+  Timer timeout(connection.get_loop(), stop);
+  timeout.start_after(max_wait);
+  while (connection.get_map().get_confirmation_time() == TimePoint() && timeout.is_active()) {
     connection.run();
   }
   return connection.get_map().get();

@@ -6,7 +6,8 @@
 namespace eagerpipe {
 namespace {
 
-constexpr size_t kMaxRangeCount = 8;
+/// An ordinary restart of both holders takes one too.
+constexpr size_t kMaxRangeCount = 64;
 
 }  // namespace
 

@@ -30,6 +30,42 @@ TEST(CursorMap, HoldsOpenAndEndedStreamsInExactJsonNumbers) {
   EXPECT_EQ(cursors, (CursorMap{{kPartition, 78}}));
 }
 
+TEST(CursorMap, ResultFromBeforeManyConcurrentStreamsIsRecognized) {
+  PartitionProgress progress{.index = 77};
+  // Each open stream splits the range of the ended streams' origins.
+  for (uint64_t stream_id = 1; stream_id < 2000; ++stream_id) {
+    progress.add_result(make_header(stream_id, stream_id % 2 == 1), 10);
+  }
+  // The open streams then end, and a new reader takes over after each hundred.
+  for (uint64_t end_id = 0; end_id <= 2000; end_id += 200) {
+    CursorMap cursors;
+    store_progress(kPartition, progress, cursors);
+    progress = load_progress(kPartition, cursors);
+    for (uint64_t stream_id = 1; stream_id <= 2000; ++stream_id) {
+      ASSERT_EQ(progress.has_result(make_header(stream_id)), stream_id < 2000) << stream_id;
+    }
+    for (uint64_t stream_id = end_id + 2; stream_id <= std::min<uint64_t>(end_id + 200, 1998); stream_id += 2) {
+      ResultHeader last = make_header(stream_id, true);
+      ++last.sequence;
+      progress.add_result(last, 10);
+    }
+  }
+  EXPECT_EQ(progress.ended_origins.size(), 1);
+}
+
+TEST(CursorMap, HoldsTheSkippedRangesOfManyStarts) {
+  PartitionProgress progress;
+  for (uint64_t start_index = 1000; start_index <= 50'000; start_index += 1000) {
+    record_read_index(progress.index, progress.skipped_ranges, start_index + 1, start_index);
+  }
+  CursorMap cursors;
+  store_progress(kPartition, progress, cursors);
+  progress = load_progress(kPartition, cursors);
+  for (uint64_t index = 1; index <= progress.index; ++index) {
+    ASSERT_EQ(progress.has_index(index), index > 1 && index % 1000 == 1) << index;
+  }
+}
+
 TEST(CursorMap, EditedCursorsHideNoResult) {
   PartitionProgress progress{.index = 77};
   progress.add_result(make_header(8), 10);

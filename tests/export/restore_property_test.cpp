@@ -61,10 +61,12 @@ class Model {
       export_results();
     } else if (choice < 89) {
       backups_.push_back(disks_);
-    } else if (choice < 93 && !backups_.empty() && start_from_disks()) {
+    } else if (choice < 93 && !backups_.empty()) {
+      start_from_disks();
       disks_ = backups_[random_() % backups_.size()];
       origin_id_ = ++last_id_;
-    } else if (choice < 96 && start_from_disks()) {
+    } else if (choice < 96) {
+      start_from_disks();
       lose_results();
     } else if (choice < 98) {
       origin_id_ = ++last_id_;
@@ -74,13 +76,7 @@ class Model {
   }
 
  private:
-  /// A destination remembers the indexes that 7 starts have skipped, besides those before the first.
-  bool start_from_disks() {
-    if (start_count_ < 7) {
-      start_index_ = last_index_ += 1'000'000;
-    }
-    return start_count_++ < 7;
-  }
+  void start_from_disks() { start_index_ = last_index_ += 1'000'000; }
 
   /// Ingress computes them again from a checkpoint.
   void lose_results() {
@@ -120,7 +116,6 @@ class Model {
   uint64_t last_id_ = 0;
   uint64_t last_index_ = 1'000'000;
   uint64_t start_index_ = last_index_;
-  int start_count_ = 0;
   uint64_t origin_id_ = 0;
   ModelDisks disks_;
   std::vector<ModelDisks> backups_;
@@ -185,16 +180,12 @@ TEST(RestoreKnownIssue, ResultFromBeforeManyIngressPrimariesIsRecognized) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(progress.has_result(first)), "has_result");
 }
 
-TEST(RestoreKnownIssue, ResultFromBeforeManyConcurrentStreamsIsRecognized) {
+TEST(RestoreKnownIssue, ResultOfDisksFromBeforeManyStartsIsUnread) {
   PartitionProgress progress;
-  const auto make_header = [](uint64_t index, bool is_last) {
-    return ResultHeader{.is_last = is_last, .stream_id = 8 * index, .origin_id = 1000 + index};
-  };
-  // Each open stream splits the range of the ended streams' origins.
-  for (uint64_t index = 1; index < 200; ++index) {
-    progress.add_result(make_header(index, index % 2 == 1), 1);
+  for (uint64_t start_index = 1'000'000; start_index < 100'000'000; start_index += 1'000'000) {
+    record_read_index(progress.index, progress.skipped_ranges, start_index + 1, start_index);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(progress.has_result(make_header(1, true))), "has_result");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(progress.has_index(1'000'002)), "has_index");
 }
 
 /// Decodes `header` as version 0.2.0 does, and loads the position that its exporter stores after that result.

@@ -62,6 +62,25 @@ class CopySafetyTest : public testing::Test {
     cluster_.start_node(node);
   }
 
+  /// The backup has the damage, and the primary loses its disk.
+  void lose_entry_to_unread_damage(EntryIndex index) {
+    ASSERT_TRUE(cluster_.damage_payload(1, index));
+    lose_disk(0);
+    cluster_.start_node(0);
+    ASSERT_TRUE(wait_until_lost());
+    model_.partitions[0].live_indexes.erase(index);
+  }
+
+  /// Expects that the recovery keeps every other entry.
+  void accept_loss_of_entry(EntryIndex index) {
+    EXPECT_THAT(cluster_.accept_losses(),
+                ElementsAre(testing::Field(&AcceptedLoss::description, HasSubstr("9 intact and 1 corrupt"))));
+    expect_two_complete_copies();
+    std::vector<EntryIndex> expected_indexes = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
+    std::erase(expected_indexes, index);
+    EXPECT_THAT(list_live_indexes(), testing::ElementsAreArray(expected_indexes));
+  }
+
   /// Nodes 2 and 3 become the holders, while node 1 is down with its copy.
   void start_empty_branch() {
     simulation_.run_for(200ms);
@@ -487,24 +506,17 @@ TEST_F(CopySafetyTest, AcceptedLossKeepsEveryIntactEntryOfEveryCopy) {
   restart_node(1);
   ASSERT_TRUE(wait_until_lost());
   model_.partitions[0].live_indexes.erase(4);
-  EXPECT_THAT(cluster_.accept_losses(),
-              ElementsAre(testing::Field(&AcceptedLoss::description, HasSubstr("9 intact and 1 corrupt"))));
-  expect_two_complete_copies();
-  EXPECT_THAT(list_live_indexes(), ElementsAre(1, 2, 3, 5, 6, 7, 8, 9, 10));
+  accept_loss_of_entry(4);
   restart_node(0);
   restart_node(1);
   expect_two_complete_copies();
 }
 
 TEST_F(CopySafetyTest, AcceptedLossCoversDamageThatNoReadHasFound) {
-  ASSERT_TRUE(cluster_.damage_payload(1, 3));
-  lose_disk(0);
-  cluster_.start_node(0);
-  ASSERT_TRUE(wait_until_lost());
+  lose_entry_to_unread_damage(3);
   for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
     cluster_.damage_payload(node, 7);
   }
-  model_.partitions[0].live_indexes.erase(3);
   model_.partitions[0].live_indexes.erase(7);
   ASSERT_EQ(cluster_.accept_losses().size(), 1U);
   expect_two_complete_copies();
@@ -512,15 +524,8 @@ TEST_F(CopySafetyTest, AcceptedLossCoversDamageThatNoReadHasFound) {
 }
 
 TEST_F(CopySafetyTest, UnreadDamageAndADiskLossAreDeclaredAndCostOnlyThatEntry) {
-  ASSERT_TRUE(cluster_.damage_payload(1, 4));
-  lose_disk(0);
-  cluster_.start_node(0);
-  ASSERT_TRUE(wait_until_lost());
-  model_.partitions[0].live_indexes.erase(4);
-  EXPECT_THAT(cluster_.accept_losses(),
-              ElementsAre(testing::Field(&AcceptedLoss::description, HasSubstr("9 intact and 1 corrupt"))));
-  expect_two_complete_copies();
-  EXPECT_THAT(list_live_indexes(), ElementsAre(1, 2, 3, 5, 6, 7, 8, 9, 10));
+  lose_entry_to_unread_damage(4);
+  accept_loss_of_entry(4);
 }
 
 TEST_F(SlowBackfillTest, RestoreFetchesAnEntryThatIsDamagedWhileItWaits) {

@@ -38,3 +38,18 @@ def test_other_entries_between_results_displace_no_skipped_range():
         positions.advance_cursor(index, 1_000_000)
     restarted = PartitionPositions(0, cursors, True)
     assert [restarted.has_index(index) for index in (5, 6, 2_000_000)] == [True, False, True]
+
+
+def test_result_from_before_many_concurrent_streams_is_recognized():
+    cursors, numbers = {}, range(21, 620)
+    positions = PartitionPositions(0, cursors, True)
+    for number in numbers:
+        add_result(positions, number, 0, is_last=number % 2 == 1)
+        positions.advance_cursor(number, 0)
+    for number in numbers[1::2]:
+        add_result(positions, number, 1, is_last=True)
+        positions.advance_cursor(1000 + number, 0)
+        if number % 50 == 0:
+            positions = PartitionPositions(0, cursors, True)
+            assert not any(add_result(positions, earlier_number, 0) for earlier_number in numbers)
+    assert len(cursors) < 10

@@ -128,8 +128,8 @@ def test_each_result_arrives_once_through_restores_and_recoveries(start_cluster,
             readers.check_queries(sorted(names))
 
 
-@pytest.mark.parametrize("step", ["restore", "recover"])
-def test_return_to_later_disks_delivers_their_unread_results(start_cluster, tmp_path, database, step):
+@pytest.mark.parametrize(("step", "count"), [("restore", 1), ("restore", 5), ("recover", 1)])
+def test_return_to_later_disks_delivers_their_unread_results(start_cluster, tmp_path, database, step, count):
     cluster = start_cluster(SMALL_CLUSTER)
     readers = Readers(cluster, tmp_path, database)
     readers.read_results()
@@ -147,12 +147,13 @@ def test_return_to_later_disks_delivers_their_unread_results(start_cluster, tmp_
     readers.read_results()
     send_queries("unread")
     create_backup(cluster, tmp_path / "later")
-    if step == "restore":
-        restore_backup(cluster, tmp_path / "earlier")
-    else:
-        recover_from_loss_of_sink_disks(cluster)
-    send_queries("abandoned")
-    readers.read_results()
+    for suffix in make_names("abandoned", count):
+        if step == "restore":
+            restore_backup(cluster, tmp_path / "earlier")
+        else:
+            recover_from_loss_of_sink_disks(cluster)
+        send_queries(suffix)
+        readers.read_results()
     restore_backup(cluster, tmp_path / "later")
     if step == "recover":
         readers.replace_consumers()

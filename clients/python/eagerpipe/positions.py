@@ -12,10 +12,11 @@ from typing import NamedTuple
 from .encoding import Error, Reader, pack
 
 _MAX_POSITION_COUNT = 32
-_MAX_STORED_POSITION_COUNT = 64
+_MAX_STORED_POSITION_COUNT = 2048
+# Each position of an open stream can split a range, so it permits another one beyond these two limits.
 _MAX_ENDED_RANGE_COUNT = 64
 _MAX_STORED_ENDED_RANGE_COUNT = 16
-_MAX_SKIPPED_RANGE_COUNT = 4
+_MAX_SKIPPED_RANGE_COUNT = 64
 _MAX_INTEGER = (1 << 64) - 1
 _FIRST_WORD_KEY, _WORD_KEY_STEP, _WORD_BYTES = 1 << 30, 1 << 16, 6
 # A result changes few words, so only the blocks that differ are stored again.
@@ -101,7 +102,7 @@ class PartitionPositions:
                 del self._encodings[positions.pop(0)]
         elif end <= position.end:
             return None
-        elif self._stores_positions and position not in list(self._encodings)[-_MAX_STORED_POSITION_COUNT:]:
+        elif len(self._encodings) > _MAX_STORED_POSITION_COUNT:
             del self._encodings[position]
         known_bytes, position.end = position.end[1], end
         self._encodings[position] = position.encode()
@@ -137,12 +138,14 @@ class PartitionPositions:
                 added = (other if precedes else added)._replace(origin_count=other.origin_count + added.origin_count)
             else:
                 others.append(other)
-        self._ended_ranges = [*others, added][-_MAX_ENDED_RANGE_COUNT:]
+        self._ended_ranges = [*others, added][-_MAX_ENDED_RANGE_COUNT - len(self._encodings) :]
 
     def _store_cursor(self, index: int) -> None:
+        positions = list(self._encodings.values())[-_MAX_STORED_POSITION_COUNT:]
+        ended_ranges = self._ended_ranges[-_MAX_STORED_ENDED_RANGE_COUNT - len(positions) :]
         body = _pack_list([pack("QQ", *pair) for pair in self._skipped_ranges])
-        body += _pack_list([pack("QQQQ", *ended) for ended in self._ended_ranges[-_MAX_STORED_ENDED_RANGE_COUNT:]])
-        body += _pack_list(list(self._encodings.values())[-_MAX_STORED_POSITION_COUNT:])
+        body += _pack_list([pack("QQQQ", *ended) for ended in ended_ranges])
+        body += _pack_list(positions)
         data = pack("I", zlib.crc32(pack("Q", index) + body)) + body if any(body) else b""
         changes = {self._partition: index}
         for start in range(0, len(data), _BLOCK_BYTES):
