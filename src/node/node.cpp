@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "base/heap.h"
+#include "node/log_owner.h"
 #include "pipeline/pipeline_config.h"
 #include "pipeline/stage_registry.h"
 
@@ -44,6 +45,14 @@ FileDescriptor lock_data_directory(const std::filesystem::path& directory) {
                                                 errno == EWOULDBLOCK ? "another node uses it" : std::strerror(errno)));
   }
   return lock;
+}
+
+size_t count_log_directories(const NodeConfig& config) {
+  size_t count = 0;
+  while (config.has_log() && std::filesystem::exists(get_log_directory(config, count))) {
+    ++count;
+  }
+  return count;
 }
 
 /// Each log directory needs its shard, or its partitions would seem lost.
@@ -113,7 +122,10 @@ Node::Node(NodeConfig config, std::function<void()> request_restart)
                                                            : std::make_unique<LinkEmulator>(config_.emulator)),
       agent_thread_("agent", config_, emulator_.get()) {
   try {
-    start_shards();
+    // A refused node must leave no shard behind, because the directory's owner would adopt it.
+    start_shards(std::min<size_t>(count_log_directories(config_), config_.shard_count));
+    agent_thread_.submit([this] { open_saved_map(); }).get();
+    start_shards(config_.shard_count);
     const auto restart_node = [this, request_restart = std::move(request_restart)](bool is_map_discarded) {
       is_map_discarded_ = is_map_discarded;
       request_restart();
@@ -124,7 +136,6 @@ Node::Node(NodeConfig config, std::function<void()> request_restart)
         shards.push_back(&*owner.shard);
       }
       EventLoop& loop = agent_thread_.get_loop();
-      agent_disk_ = open_file_disk(agent_thread_.get_loop(), get_map_directory(config_), WriteMethod::kBuffered);
       agent_.emplace(loop, agent_thread_.get_network(), *agent_disk_, config_, incarnation_, std::move(shards),
                      restart_node, std::bind_front(&SandboxValidator::validate_stage, &validator_));
       port_monitor_.emplace(loop, agent_thread_.get_network(), config_, [this] { return agent_->get_map(); });
@@ -139,9 +150,20 @@ Node::Node(NodeConfig config, std::function<void()> request_restart)
   }
 }
 
-void Node::start_shards() {
+void Node::open_saved_map() {
+  agent_disk_ = open_file_disk(agent_thread_.get_loop(), get_map_directory(config_), WriteMethod::kBuffered);
+  if (config_.has_log() && shards_.size() < config_.shard_count) {
+    const SavedMap saved_map(*agent_disk_, config_.cluster.id);
+    if (std::ranges::any_of(shards_,
+                            [](const ShardThread& owner) { return owner.shard->had_unidentified_entries(); })) {
+      verify_node_is_listed(config_, *saved_map.get());
+    }
+  }
+}
+
+void Node::start_shards(size_t shard_count) {
   std::vector<std::future<void>> starts;
-  for (size_t index = 0; index < config_.shard_count; ++index) {
+  for (size_t index = shards_.size(); index < shard_count; ++index) {
     ShardThread& owner = shards_.emplace_back(index, config_, emulator_.get());
     starts.push_back(owner.thread.submit([this, &owner, index] { start_shard(owner, index); }));
   }

@@ -53,7 +53,10 @@ class Node {
     std::optional<Timer> buffer_cache_timer;
   };
 
-  void start_shards();
+  /// Before a new log is created, it makes the agent's checks of the map's owner, and throws their Error.
+  void open_saved_map();
+  /// Starts further shards, until `shard_count` run.
+  void start_shards(size_t shard_count);
   void start_shard(ShardThread& owner, uint16_t index);
   void start_watchdog();
   void stop_threads();

@@ -9,24 +9,27 @@ from conftest import SOURCE_DIRECTORY, Cluster, ExitCode, parse_lines, run_eager
 from stored_data import CONFIG, restore_archive
 from stream_results import group_by_stream
 
+# A refused sink must not leave its second shard to the owner of the directory.
+SHARDED_CONFIG = f"{CONFIG}sink.shard_count = 2\n"
 
-def read_log_files(data_directory: Path) -> dict[Path, bytes]:
-    return {path: path.read_bytes() for path in data_directory.glob("log/*/*")}
+
+def read_directory_tree(data_directory: Path) -> dict[Path, bytes | None]:
+    return {path: path.read_bytes() if path.is_file() else None for path in data_directory.rglob("*")}
 
 
 def start_refused_node(cluster: Cluster, name: str, data_directory: Path, *settings: str) -> str:
-    """Runs the node on `data_directory`, checks that it exits without changing the log, and returns its stderr."""
-    files = read_log_files(data_directory)
+    """Runs the node on `data_directory`, checks that it exits without changing that, and returns its stderr."""
+    files = read_directory_tree(data_directory)
     options = [f"--set={setting}" for setting in (f"node.data_directory='{data_directory}'", *settings)]
     config_path = cluster.directory / f"config/{name}.toml"
     result = run_eagerpipe("node", "run", "--config", config_path, *options, check=False, timeout=30)
     assert result.returncode == ExitCode.BAD_CONFIGURATION, result.stderr
-    assert files and read_log_files(data_directory) == files
+    assert any(files.values()) and read_directory_tree(data_directory) == files
     return result.stderr
 
 
 def test_log_of_another_role_or_name_is_refused(start_cluster, capture):
-    cluster = start_cluster(CONFIG)
+    cluster = start_cluster(SHARDED_CONFIG)
     cluster.run("send", capture)
     events = cluster.read_results(1)
     cluster.down()
@@ -44,7 +47,7 @@ def test_log_of_another_role_or_name_is_refused(start_cluster, capture):
 
 
 def test_log_without_an_identity_is_refused_by_its_entries_and_its_map(start_cluster, tmp_path):
-    cluster = start_cluster(CONFIG)
+    cluster = start_cluster(SHARDED_CONFIG)
     cluster.down()
     shutil.unpack_archive(SOURCE_DIRECTORY / "tests/stored_data/0.1.0.tar.xz", tmp_path / "archive")
     cluster_id = json.loads((tmp_path / "archive/manifest.json").read_text())["cluster_id"]
