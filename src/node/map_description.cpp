@@ -9,6 +9,8 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "controller/control_messages.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -166,6 +168,7 @@ json summarize_map(const ClusterMap& map) {
   roles.push_back(kSinkRole);
   return {{"cluster_id", fmt::format("{:016x}", map.cluster_id)},
           {"version", map.version},
+          {"node_protocol_version", kNodeProtocolVersion},
           {"pipeline_version", map.pipelines.empty() ? 0 : map.pipelines.back().version},
           {"roles", roles},
           {"consumers", consumers},

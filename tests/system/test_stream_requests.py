@@ -3,7 +3,10 @@
 import json
 import re
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 
 import eagerpipe
 import pytest
@@ -21,6 +24,25 @@ def send_query(cluster: Cluster, query_name: str, is_last: bool = False) -> None
 
 def describe_stream(cluster: Cluster) -> dict:
     return json.loads(cluster.run("stream", "describe", "site").stdout)
+
+
+class JsonHandler(BaseHTTPRequestHandler):
+    def send_json(self, body: object) -> None:
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps(body).encode())
+
+
+@contextmanager
+def serve_as_controller(cluster: Cluster, handler: type[JsonHandler], client_path: Path) -> Iterator[str]:
+    """Yields the server's URL, which is the only controller of the client file that it writes."""
+    with HTTPServer(("127.0.0.1", 0), handler) as server:
+        url = f"http://127.0.0.1:{server.server_port}"
+        client_text = (cluster.directory / "client.toml").read_text()
+        client_path.write_text(re.sub(r"controller_urls = \[[^]]*\]", f'controller_urls = ["{url}"]', client_text))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield url
+        server.shutdown()
 
 
 def test_close_does_not_succeed_without_its_commit(start_cluster):
@@ -43,13 +65,8 @@ def test_request_whose_answer_is_lost_spares_the_next_generation(start_cluster, 
     send_query(cluster, "first")
     lost_answers = []
 
-    class IngressProxy(BaseHTTPRequestHandler):
+    class IngressProxy(JsonHandler):
         """Stands for all ingress nodes. The tap opens its next generation instead of the first change's answer."""
-
-        def send_json(self, body: object) -> None:
-            self.send_response(200)
-            self.end_headers()
-            self.wfile.write(json.dumps(body).encode())
 
         def do_GET(self) -> None:
             summary = cluster.request("controller-0", self.path)
@@ -67,14 +84,8 @@ def test_request_whose_answer_is_lost_spares_the_next_generation(start_cluster, 
                 tap.open_next_generation()
                 tap.send_chunk(build_capture(["second"]))
 
-    with HTTPServer(("127.0.0.1", 0), IngressProxy) as server:
-        url = f"http://127.0.0.1:{server.server_port}"
-        client_file = tmp_path / "proxied.toml"
-        client_text = (cluster.directory / "client.toml").read_text()
-        client_file.write_text(re.sub(r"controller_urls = \[[^]]*\]", f'controller_urls = ["{url}"]', client_text))
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        run_eagerpipe("stream", command, "--cluster", client_file, "site")
-        server.shutdown()
+    with serve_as_controller(cluster, IngressProxy, tmp_path / "client.toml") as url:
+        run_eagerpipe("stream", command, "--cluster", tmp_path / "client.toml", "site")
 
     assert lost_answers
     assert describe_stream(cluster).items() >= {"generation": 1, "state": "open"}.items()
@@ -84,6 +95,27 @@ def test_request_whose_answer_is_lost_spares_the_next_generation(start_cluster, 
     cluster.up()
     cluster.run("stream", "abort", "--generation", 0, "site")
     assert cluster.run("stream", "abort", "--generation", 2, "site", check=False).returncode == ExitCode.BAD_INPUT
+
+
+def test_commands_refuse_a_cluster_of_an_earlier_release_before_any_request(start_cluster, tmp_path):
+    cluster = start_cluster(CONFIG)
+    requested_paths = []
+
+    class EarlierNode(JsonHandler):
+        """Answers as 0.2.0, which would abort the latest generation instead of the given one."""
+
+        def do_GET(self) -> None:
+            self.send_json({"version": 1, "nodes": [{"role": "ingress", "state": "up", "admin_url": url}]})
+
+        def do_POST(self) -> None:
+            requested_paths.append(self.path)
+            self.send_json([[]])
+
+    with serve_as_controller(cluster, EarlierNode, tmp_path / "client.toml") as url:
+        for command in [("stream", "list"), ("stream", "abort", "--generation", 0, "site"), ("quarantine", "list")]:
+            result = run_eagerpipe(*command, "--cluster", tmp_path / "client.toml", check=False)
+            assert result.returncode == ExitCode.BAD_INPUT and "runs an earlier release" in result.stderr
+    assert not requested_paths
 
 
 def test_status_names_the_generation_of_a_stalled_stream(start_cluster):
