@@ -11,6 +11,9 @@
 namespace eagerpipe {
 namespace {
 
+/// In the order of PacketCounts.
+constexpr std::array<std::string_view, 2> kPacketCountPrefixes = {R"("packet_count":)", R"("undecoded_packet_count":)"};
+
 /// 0 if `text` is no time.
 int64_t parse_time_us(std::string_view text) {
   absl::Time time;
@@ -31,7 +34,11 @@ uint64_t hash_network(std::string_view line) {
 EventReconciler::EventReconciler(ByteView snapshot) {
   if (!snapshot.empty()) {
     std::vector<EventKey> keys;
-    ByteReader{snapshot}(keys, missing_lines_, deleted_result_count_, flow_ids_, counted_packets_);
+    ByteReader reader(snapshot);
+    reader(keys, missing_lines_, deleted_result_count_, flow_ids_, counted_packets_);
+    if (!reader.get_remaining().empty()) {
+      reader(count_differences_);
+    }
     stored_events_.insert(keys.begin(), keys.end());
   }
 }
@@ -39,7 +46,7 @@ EventReconciler::EventReconciler(ByteView snapshot) {
 Bytes EventReconciler::write_snapshot() const {
   return is_empty() ? Bytes()
                     : encode(std::vector(stored_events_.begin(), stored_events_.end()), missing_lines_,
-                             deleted_result_count_, flow_ids_, counted_packets_);
+                             deleted_result_count_, flow_ids_, counted_packets_, count_differences_);
 }
 
 std::optional<EventReconciler::Event> EventReconciler::parse_event(std::string_view line) {
@@ -83,7 +90,22 @@ std::optional<EventReconciler::Event> EventReconciler::parse_event(std::string_v
   return event;
 }
 
+std::optional<EventReconciler::PacketCounts> EventReconciler::parse_packet_counts(std::string_view line) {
+  if (find_event_type(line) != "chunk") {
+    return std::nullopt;
+  }
+  PacketCounts counts{};
+  // A stage counts with 32 bits, so no sum overflows.
+  std::ranges::transform(kPacketCountPrefixes, counts.begin(), [&](std::string_view prefix) {
+    return static_cast<uint32_t>(find_integer_field(line, prefix).value_or(0));
+  });
+  return counts;
+}
+
 void EventReconciler::add_stored_line(std::string_view line) {
+  if (const std::optional<PacketCounts> counts = parse_packet_counts(line)) {
+    stored_counts_ = counts;
+  }
   const std::optional<Event> event = parse_event(line);
   if (event && event->flow) {
     counted_packets_.add_flow(*event->flow);
@@ -97,6 +119,12 @@ void EventReconciler::add_stored_line(std::string_view line) {
 }
 
 void EventReconciler::add_replayed_line(std::string_view line) {
+  if (const std::optional<PacketCounts> counts = parse_packet_counts(line); counts && stored_counts_) {
+    for (size_t index = 0; index < counts->size(); ++index) {
+      count_differences_[index] += (*counts)[index] - (*stored_counts_)[index];
+    }
+    stored_counts_.reset();
+  }
   if (!match_line(line, Match::kEqualPosition) && parse_event(line)) {
     missing_lines_.emplace_back(line);
   }
@@ -131,6 +159,21 @@ std::optional<std::string> EventReconciler::subtract_counted_packets(std::string
   return overlap.stored_ids.empty() ? std::nullopt : std::optional(CountedPackets::format_rest(line, overlap));
 }
 
+std::optional<std::string> EventReconciler::correct_packet_counts(std::string_view line) {
+  const std::optional<PacketCounts> counts =
+      count_differences_ == PacketCounts{} ? std::nullopt : parse_packet_counts(line);
+  if (!counts) {
+    return std::nullopt;
+  }
+  std::string corrected(line);
+  for (size_t index = 0; index < counts->size(); ++index) {
+    const int64_t count = (*counts)[index] + count_differences_[index];
+    replace_integer_field(corrected, 0, kPacketCountPrefixes[index], std::max<int64_t>(count, 0));
+    count_differences_[index] = std::min<int64_t>(count, 0);
+  }
+  return corrected;
+}
+
 CountedPackets::Overlap EventReconciler::remove_overlap(const CountedPackets::Flow& flow) {
   CountedPackets::Overlap overlap = counted_packets_.remove_overlap(flow);
   for (const uint64_t stored_id : overlap.stored_ids) {
@@ -152,6 +195,7 @@ bool EventReconciler::match_flow(const CountedPackets::Flow& flow, Match match) 
 }
 
 void EventReconciler::finish_result() {
+  stored_counts_.reset();
   if (missing_lines_.empty()) {
     flow_ids_.remove_expired_ids();
   }

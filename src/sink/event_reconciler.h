@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <compare>
 #include <optional>
 #include <string>
@@ -40,17 +41,23 @@ class EventReconciler {
   /// Follows translate_flow_id. If stored events have counted some packets of the flow that `line` ends, returns the
   /// event of the others.
   std::optional<std::string> subtract_counted_packets(std::string_view line);
+  /// If `line` is a `chunk` event, returns it with the packets that only the replay has counted so far, and without
+  /// those that only the stored results have. Returns nothing if there are none.
+  std::optional<std::string> correct_packet_counts(std::string_view line);
   /// Follows the last line of each result, replayed or new.
   void finish_result();
 
   bool is_empty() const {
     return stored_events_.empty() && counted_packets_.is_empty() && flow_ids_.is_empty() && missing_lines_.empty() &&
-           deleted_result_count_ == 0;
+           deleted_result_count_ == 0 && count_differences_ == PacketCounts{};
   }
   /// Empty if is_empty.
   Bytes write_snapshot() const;
 
  private:
+  /// The `packet_count` and the `undecoded_packet_count` of a `chunk` event.
+  using PacketCounts = std::array<int64_t, 2>;
+
   /// This is stored data.
   struct EventKey {
     /// A hash of the type, the flow and the subject, such as a DNS question.
@@ -83,6 +90,7 @@ class EventReconciler {
   enum class Match : uint8_t { kEqualPosition, kUpToPosition, kAnyPosition };
 
   static std::optional<Event> parse_event(std::string_view line);
+  static std::optional<PacketCounts> parse_packet_counts(std::string_view line);
   /// Removes the stored event that `line` matches, if there is one.
   bool match_line(std::string_view line, Match match);
   bool match_flow(const CountedPackets::Flow& flow, Match match);
@@ -95,6 +103,10 @@ class EventReconciler {
   std::vector<std::string> missing_lines_;
   FlowIdMap flow_ids_;
   uint64_t deleted_result_count_ = 0;
+  /// Of the stored result that is being compared.
+  std::optional<PacketCounts> stored_counts_;
+  /// How much more the new code has counted than the results have.
+  PacketCounts count_differences_{};
 };
 
 }  // namespace eagerpipe

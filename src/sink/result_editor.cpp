@@ -158,7 +158,8 @@ void ResultEditor::handle_line(std::string_view line) {
     const size_t line_offset = output_.size();
     const std::optional<uint64_t> flow_id = reconciler_.translate_flow_id(line);
     const std::optional<std::string> rest = reconciler_.subtract_counted_packets(line);
-    output_.append(rest ? *rest : line).push_back('\n');
+    const std::optional<std::string> edited = rest ? rest : reconciler_.correct_packet_counts(line);
+    output_.append(edited ? *edited : line).push_back('\n');
     replace_integer_field(output_, line_offset, R"("sequence":)", sequence_);
     replace_integer_field(output_, line_offset, R"("event_index":)", event_index_++);
     if (flow_id) {

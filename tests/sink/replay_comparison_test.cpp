@@ -84,6 +84,31 @@ TEST_F(ReplayComparisonTest, EventWithOtherFieldsIsTheSameEvent) {
   EXPECT_TRUE(read_retained_results().texts["1"].ends_with("}\n" + format_result(1, {3})));
 }
 
+TEST_F(ReplayComparisonTest, PacketThatMovesToAnotherChunkCountsOnce) {
+  using Counts = std::vector<std::pair<int, int>>;
+  const auto format_chunks = [](const Counts& counts, size_t first_sequence, size_t end_sequence) {
+    std::string text;
+    for (size_t sequence = first_sequence; sequence < end_sequence; ++sequence) {
+      text += fmt::format(R"({{"event_type":"chunk","sequence":{},"event_index":0,)"
+                          R"("chunk":{{"packet_count":{},"undecoded_packet_count":{}}}}})"
+                          "\n",
+                          sequence, counts[sequence].first, counts[sequence].second);
+    }
+    return text;
+  };
+  const Counts replayed_counts = {{5, 0}, {9, 1}, {4, 1}, {4, 3}, {4, 3}};
+  // The third route also compares results that the second has corrected.
+  for (const auto& [counts, result_count] :
+       {std::pair(Counts{{5, 2}, {7, 1}}, 2), std::pair(replayed_counts, 3), std::pair(replayed_counts, 5)}) {
+    ScriptedRoute& route = open_route_with_revision(0);
+    for (size_t sequence = 0; std::cmp_less(sequence, result_count); ++sequence) {
+      route.send_result({.sequence = sequence}, format_chunks(counts, sequence, sequence + 1));
+    }
+    simulation_.run_for(1s);
+  }
+  EXPECT_EQ(read_retained_results().texts["1"], format_chunks({{5, 2}, {7, 1}, {6, 0}, {4, 2}, {4, 3}}, 0, 5));
+}
+
 TEST_F(ReplayComparisonTest, ResultContinuesAfterItsStoredPieces) {
   std::vector<int> names(log_.capacity_bytes / 500);
   std::iota(names.begin(), names.end(), 0);

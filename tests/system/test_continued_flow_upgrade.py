@@ -1,11 +1,13 @@
-"""Each packet of a flow counts once if 0.2.0 has ended that flow and the upgrade's replay continues it.
+"""Each packet counts once if the upgrade's replay continues a flow that 0.2.0 has ended, or drops a fragment.
 
-Run as a program with the build of 0.2.0, this module writes its archive; see docs/testing.md.
+Run as a program with the build of 0.2.0, this module writes its archives into a directory; see docs/testing.md.
 """
 
 import struct
 import sys
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import eagerpipe
 from conftest import SOURCE_DIRECTORY, Cluster, wait_until
@@ -25,14 +27,22 @@ REQUEST = b"GET / HTTP/1.1\r\nHost: a.test\r\n\r\n"
 RESPONSE = b"HTTP/1.1 204 No Content\r\n\r\n"
 
 
+def build_record(
+    is_from_client: bool, protocol: int, payload: bytes, fragment_field: int = 0, time_s: int = 0
+) -> bytes:
+    addresses = b"".join([bytes([10, 0, 0, 1]), bytes([10, 0, 0, 2])][:: 1 if is_from_client else -1])
+    packet = struct.pack(">BBHIBBH", 0x45, 0, 20 + len(payload), fragment_field, 64, protocol, 0) + addresses + payload
+    return struct.pack("<4I", 1_700_000_000 + time_s, 0, len(packet), len(packet)) + packet
+
+
 def build_segment(is_from_client: bool, flags: int, sequence: int, acknowledgment: int, payload: bytes = b"") -> bytes:
-    order = 1 if is_from_client else -1
-    addresses = b"".join([bytes([10, 0, 0, 1]), bytes([10, 0, 0, 2])][::order])
-    packet = struct.pack(">BBHIBBH", 0x45, 0, 40 + len(payload), 0, 64, 6, 0) + addresses
-    packet += (
-        struct.pack(">HHIIBBHI", *(40_000, 80)[::order], sequence, acknowledgment, 0x50, flags, 65535, 0) + payload
-    )
-    return struct.pack("<4I", 1_700_000_000, 0, len(packet), len(packet)) + packet
+    ports = (40_000, 80)[:: 1 if is_from_client else -1]
+    header = struct.pack(">HHIIBBHI", *ports, sequence, acknowledgment, 0x50, flags, 65535, 0)
+    return build_record(is_from_client, 6, header + payload)
+
+
+def build_first_fragment(payload: bytes, time_s: int) -> bytes:
+    return build_record(True, 17, struct.pack(">4H", 40_000, 9, 24, 0) + payload, 0x2000, time_s)
 
 
 def build_exchange(index: int) -> list[bytes]:
@@ -51,6 +61,13 @@ STORED_RECORDS = [
     build_segment(False, SYN | ACK, 700_000_000, 1001),
 ]
 LATER_RECORDS = build_exchange(1)
+# The second datagram has the identification of the first, whose end is lost. 0.2.0 joins all three fragments.
+FRAGMENT_RECORDS = [
+    build_first_fragment(b"previous", 0),
+    build_first_fragment(b"next one", 5),
+    build_record(True, 17, bytes(8), 2, 5),
+]
+ARCHIVE_RECORDS = {"0.2.0-ended-flow.tar.xz": STORED_RECORDS, "0.2.0-stale-fragment.tar.xz": FRAGMENT_RECORDS}
 
 
 def send_chunk(cluster: Cluster, content: bytes, is_last: bool) -> None:
@@ -58,9 +75,9 @@ def send_chunk(cluster: Cluster, content: bytes, is_last: bool) -> None:
         tap.send_chunk(content, is_last)
 
 
-def test_each_packet_counts_once(start_cluster, tmp_path):
-    cluster = start_cluster(CONFIG)
-    archive_path = SOURCE_DIRECTORY / "tests/stored_data/0.2.0-ended-flow.tar.xz"
+def finish_upgraded_stream(cluster: Cluster, tmp_path: Path, archive_name: str) -> list[dict[str, Any]]:
+    """Returns the events of both releases."""
+    archive_path = SOURCE_DIRECTORY / "tests/stored_data" / archive_name
     with restore_archive(archive_path, cluster, tmp_path / "archive", "disks") as manifest:
         cluster.wait_until_healthy()
     wait_until(lambda: list_streams(cluster)[0]["checkpoint_count"] == 1, "the replay has a checkpoint")
@@ -69,7 +86,11 @@ def test_each_packet_counts_once(start_cluster, tmp_path):
 
     send_chunk(cluster, b"".join(LATER_RECORDS), is_last=True)
     wait_until(lambda: list_streams(cluster)[0]["state"] == "finished", "the stream has finished")
-    events = manifest["events"] + export_results(cluster, "archive", tmp_path / "archive/export")
+    return manifest["events"] + export_results(cluster, "archive", tmp_path / "archive/export")
+
+
+def test_each_packet_counts_once(start_cluster, tmp_path):
+    events = finish_upgraded_stream(start_cluster(CONFIG), tmp_path, "0.2.0-ended-flow.tar.xz")
     stored, rest = (event for event in events if event["event_type"] == "flow")
     counts = [event["flow"][name] for event in (stored, rest) for name in ("pkts_toserver", "pkts_toclient")]
     assert sum(counts) == len(STORED_RECORDS + LATER_RECORDS)
@@ -78,9 +99,16 @@ def test_each_packet_counts_once(start_cluster, tmp_path):
     assert [event["http"]["status"] for event in events if event["event_type"] == "http"] == [204, 204]
 
 
-def write_ended_flow(cluster: Cluster, directory: Path) -> None:
+def test_fragment_that_only_the_replay_drops_counts_as_undecoded(start_cluster, tmp_path):
+    events = finish_upgraded_stream(start_cluster(CONFIG), tmp_path, "0.2.0-stale-fragment.tar.xz")
+    flows = [event["flow"] for event in events if event["event_type"] == "flow"]
+    assert sum(flow["pkts_toserver"] + flow["pkts_toclient"] for flow in flows) == 2 + len(LATER_RECORDS)
+    assert [event["chunk"]["undecoded_packet_count"] for event in events if "chunk" in event] == [0, 1]
+
+
+def write_open_stream(cluster: Cluster, directory: Path, records: list[bytes]) -> None:
     cluster.run("consumer", "create", "archive")
-    send_chunk(cluster, PCAP_HEADER + b"".join(STORED_RECORDS), is_last=False)
+    send_chunk(cluster, PCAP_HEADER + b"".join(records), is_last=False)
     wait_until(lambda: list_streams(cluster)[0]["result_count"] == 1, "the chunk has its result")
     manifest = {"events": export_results(cluster, "archive", directory / "export"), "addresses": []}
     manifest["cluster_id"] = cluster.request("controller-0", "/summary")["cluster_id"]
@@ -90,4 +118,5 @@ def write_ended_flow(cluster: Cluster, directory: Path) -> None:
 
 
 if __name__ == "__main__":
-    write_archive(Path(sys.argv[1]), write_ended_flow)
+    for name, archive_records in ARCHIVE_RECORDS.items():
+        write_archive(Path(sys.argv[1], name), partial(write_open_stream, records=archive_records))
