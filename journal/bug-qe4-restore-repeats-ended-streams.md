@@ -20,5 +20,5 @@ do not tell a recomputed chunk from a new one.
 **Open.** A reader keeps 64 ranges per partition, and a library's cursors 16, plus [one per open stream](bug-ue3-concurrent-streams-split-ranges.md). Beyond that it repeats, and never omits. No bounded state is exact: an operator can run k
 timelines from one backup, let the reader see any subset of them, and return to each. The 2^k subsets need different outputs, so the reader needs k bits.
 
-**Tests.** `test_restore_repeats_no_result_of_a_stream_with_many_later_ones` (all four readers; fails without the fix), `EndedOrigins`,
+**Tests.** `test_restore_repeats_no_result_or_line_key_of_a_stream_with_many_later_ones` (all four readers; fails without the fix), `EndedOrigins`,
 `test_restarted_reader_recognizes_exactly_the_earlier_results`. `ResultFromBeforeManyIngressPrimariesIsRecognized` is expected to fail.

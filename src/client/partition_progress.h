@@ -7,6 +7,7 @@
 #include <cereal/types/map.hpp>
 
 #include "client/ended_origins.h"
+#include "client/key_history.h"
 #include "client/skipped_indexes.h"
 #include "protocol/consumer_messages.h"
 
@@ -78,6 +79,7 @@ struct PartitionProgress {
   SkippedRanges skipped_ranges;
   /// The positions of all ended streams, in a compact form.
   EndedOrigins ended_origins;
+  KeyHistory key_history;
 
   bool has_index(uint64_t other_index) const { return is_index_read(index, skipped_ranges, other_index); }
   /// Records a result or a piece of `byte_count` bytes. Returns how many of its leading bytes the reader has.

@@ -46,6 +46,7 @@ struct State {
   std::map<PartitionId, UnfinishedLines> unfinished_lines;
   std::map<PartitionId, SkippedRanges> skipped_ranges;
   std::map<PartitionId, EndedOrigins> ended_origins;
+  std::map<PartitionId, KeyHistory> key_histories;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -57,6 +58,7 @@ struct State {
     }
     serialize_appended(archive, skipped_ranges);
     serialize_appended(archive, ended_origins);
+    serialize_appended(archive, key_histories);
   }
 };
 
@@ -140,9 +142,12 @@ class DirectoryTarget final : public ExportTarget {
     }
     initial_state_.source = state_.source;
     for (const auto& [partition, index] : state_.cursors) {
-      initial_state_.partitions[partition] = {index, state_.stream_positions[partition],
-                                              state_.unfinished_lines[partition], state_.skipped_ranges[partition],
-                                              state_.ended_origins[partition]};
+      initial_state_.partitions[partition] = {index,
+                                              state_.stream_positions[partition],
+                                              state_.unfinished_lines[partition],
+                                              state_.skipped_ranges[partition],
+                                              state_.ended_origins[partition],
+                                              state_.key_histories[partition]};
     }
   }
 
@@ -244,6 +249,7 @@ class DirectoryTarget final : public ExportTarget {
       state_.unfinished_lines[partition] = progress.unfinished_lines;
       state_.skipped_ranges[partition] = progress.skipped_ranges;
       state_.ended_origins[partition] = progress.ended_origins;
+      state_.key_histories[partition] = progress.key_history;
     }
     if (file) {
       state_.open_batches[file->get_path().filename()] = file->get_size();
@@ -276,12 +282,18 @@ class DirectoryTarget final : public ExportTarget {
 
   void publish_batch() {
     const fs::path path = output_path_ / fmt::format("{}-{:012}.jsonl", consumer_name_, state_.file_number);
-    if (fs::exists(path)) {
+    const fs::path batch_path = state_path_ / state_.batch_name;
+    if (!fs::exists(path)) {
+      fs::rename(batch_path, path);
+    } else if (fs::equivalent(batch_path, path)) {
+      // Without a journal, a power loss between the synchronizations below leaves both names.
+      fs::remove(batch_path);
+    } else {
       throw Error(ExitCode::kFailure,
                   fmt::format("{} exists and is not from this export; move it away", path.string()));
     }
-    fs::rename(state_path_ / state_.batch_name, path);
     synchronize_directory(output_path_);
+    synchronize_directory(state_path_);
   }
 
   fs::path output_path_;

@@ -99,10 +99,7 @@ class ExportJob {
               add_result(header, lines.value_or(ByteView()), predecessors);
             },
             [this, &predecessors, &policy](const ResultsMissing& missing) {
-              if (!predecessors.has_exported(missing.stream.tenant, missing.cursor)) {
-                policy.handle(missing, predecessors);
-              }
-              schedule_commit(kMaxCommitDelay);
+              add_missing_results(missing, predecessors, policy);
             },
             predecessors.add_unfinished_lines(target.get_initial_state().partitions)) {
     connection_.get_map().update(options.initial_map);
@@ -147,7 +144,22 @@ class ExportJob {
         lines.empty() ? 0
                       : reserve_event_index_offset(header, reader_.get_progress()[partition],
                                                    predecessors.list_progress(header.stream.tenant, partition));
+    if (header.is_last) {
+      record_stream_end(header.stream, reader_.get_progress()[partition].key_history);
+    }
     offset == 0 ? append(header, lines) : append(header, to_bytes(raise_event_indexes(lines, offset)));
+  }
+
+  void add_missing_results(const ResultsMissing& missing, const Predecessors& predecessors,
+                           MissingResultsPolicy& policy) {
+    if (!predecessors.has_exported(missing.stream.tenant, missing.cursor)) {
+      policy.handle(missing, predecessors);
+      if (const PartitionId partition = missing.cursor.partition; missing.cause == ResultsMissing::Cause::kRecovered) {
+        record_rollback(reader_.get_progress()[partition].key_history,
+                        predecessors.list_progress(std::nullopt, partition));
+      }
+    }
+    schedule_commit(kMaxCommitDelay);
   }
 
   void append(const ResultHeader& header, ByteView lines) {
@@ -172,9 +184,12 @@ class ExportJob {
     ProgressMap changes;
     for (const PartitionCursor& cursor : cursors) {
       const PartitionProgress& progress = reader_.get_progress()[cursor.partition];
-      changes[cursor.partition] = {cursor.index, progress.streams,
+      changes[cursor.partition] = {cursor.index,
+                                   progress.streams,
                                    reader_.get_client().get_unfinished_lines(cursor.partition),
-                                   reader_.get_client().get_skipped_ranges(cursor.partition), progress.ended_origins};
+                                   reader_.get_client().get_skipped_ranges(cursor.partition),
+                                   progress.ended_origins,
+                                   progress.key_history};
     }
     // However long it takes, the transfers that have begun continue afterwards.
     reader_.run_paused([&] { writer_->commit(changes, end); });

@@ -1,6 +1,8 @@
 #include "export/line_keys.h"
 
 #include <algorithm>
+#include <array>
+#include <functional>
 
 #include "protocol/event_lines.h"
 
@@ -11,6 +13,27 @@ namespace {
 constexpr uint64_t kEventIndexStep = 10'000'000;
 /// `event_index` is an integer column in PostgreSQL.
 constexpr uint64_t kStepCount = INT32_MAX / kEventIndexStep;
+constexpr size_t kFilterBytes = 128;
+
+/// The byte offsets and masks of a stream's bits in a filter.
+std::array<std::pair<size_t, uint8_t>, 3> list_filter_bits(uint64_t stream_hash) {
+  std::array<std::pair<size_t, uint8_t>, 3> bits;
+  for (auto& bit : bits) {
+    bit = {stream_hash / 8 % kFilterBytes, 1U << stream_hash % 8};
+    stream_hash /= 8 * kFilterBytes;
+  }
+  return bits;
+}
+
+void unite_filters(Bytes& filter, const Bytes& other) {
+  filter.resize(std::max(filter.size(), other.size()));
+  std::ranges::transform(other, filter, filter.begin(), std::bit_or<>());
+}
+
+bool may_include_stream(const Bytes& filter, uint64_t stream_hash) {
+  return filter.size() == kFilterBytes &&
+         std::ranges::all_of(list_filter_bits(stream_hash), [&](auto bit) { return filter[bit.first] & bit.second; });
+}
 
 }  // namespace
 
@@ -26,6 +49,9 @@ uint64_t reserve_event_index_offset(const ResultHeader& header, PartitionProgres
   uint32_t reuse_count = 0;
   predecessors.push_back(&progress);
   for (const PartitionProgress* reader : predecessors) {
+    if (may_include_stream(reader->key_history.rolled_back_filter, own->stream_hash)) {
+      reuse_count = std::max(reuse_count, reader->key_history.rolled_back_reuse_count);
+    }
     for (const ReadPosition& other : reader->streams) {
       const bool is_same_generation =
           other.stream_id == own->stream_id || (other.stream_hash != 0 && other.stream_hash == own->stream_hash);
@@ -37,7 +63,24 @@ uint64_t reserve_event_index_offset(const ResultHeader& header, PartitionProgres
     }
   }
   own->key_reuse_count = std::max(own->key_reuse_count, reuse_count);
+  progress.key_history.max_reuse_count = std::max(progress.key_history.max_reuse_count, reuse_count);
   return reuse_count % kStepCount * kEventIndexStep;
+}
+
+void record_stream_end(const StreamInfo& stream, KeyHistory& history) {
+  history.ended_filter.resize(kFilterBytes);
+  for (const auto& [offset, mask] : list_filter_bits(hash_stream(stream))) {
+    history.ended_filter[offset] |= mask;
+  }
+}
+
+void record_rollback(KeyHistory& history, const std::vector<const PartitionProgress*>& predecessors) {
+  for (const PartitionProgress* predecessor : predecessors) {
+    unite_filters(history.ended_filter, predecessor->key_history.ended_filter);
+    history.max_reuse_count = std::max(history.max_reuse_count, predecessor->key_history.max_reuse_count);
+  }
+  history.rolled_back_filter = history.ended_filter;
+  history.rolled_back_reuse_count = history.max_reuse_count + 1;
 }
 
 std::string raise_event_indexes(ByteView lines, uint64_t offset) {

@@ -14,6 +14,11 @@ namespace eagerpipe {
 uint64_t reserve_event_index_offset(const ResultHeader& header, PartitionProgress& progress,
                                     std::vector<const PartitionProgress*> predecessors);
 
+/// Follows a stream's last result.
+void record_stream_end(const StreamInfo& stream, KeyHistory& history);
+/// Follows the notice of a restore or a recovery, after which any generation that has ended can get new results.
+void record_rollback(KeyHistory& history, const std::vector<const PartitionProgress*>& predecessors);
+
 std::string raise_event_indexes(ByteView lines, uint64_t offset);
 
 }  // namespace eagerpipe

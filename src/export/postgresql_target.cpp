@@ -28,6 +28,7 @@ struct StoredPositions : PartitionProgress {
     serialize_position_extensions(archive, streams);
     serialize_appended(archive, skipped_ranges);
     serialize_appended(archive, ended_origins);
+    serialize_appended(archive, key_history);
   }
 };
 

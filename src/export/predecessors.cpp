@@ -10,7 +10,7 @@
 namespace eagerpipe {
 namespace {
 
-bool includes_scope(const std::string& scope, const std::string& tenant) {
+bool includes_scope(std::string_view scope, std::string_view tenant) {
   return scope.empty() || scope == tenant;
 }
 
@@ -54,13 +54,13 @@ Predecessors::Predecessors(const ExportSources& sources,
   }
 }
 
-std::vector<const PartitionProgress*> Predecessors::list_progress(const std::string& tenant,
+std::vector<const PartitionProgress*> Predecessors::list_progress(std::optional<std::string_view> tenant,
                                                                   PartitionId partition) const {
   std::vector<const PartitionProgress*> list;
   for (const auto& [scope, target] : targets_) {
     const ProgressMap& partitions = target->get_initial_state().partitions;
     if (const auto progress = partitions.find(partition);
-        progress != partitions.end() && includes_scope(scope, tenant)) {
+        progress != partitions.end() && (!tenant || includes_scope(scope, *tenant))) {
       list.push_back(&progress->second);
     }
   }

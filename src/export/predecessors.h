@@ -27,8 +27,9 @@ class Predecessors {
   bool has_exported(const std::string& tenant, const PartitionCursor& cursor) const;
   /// How many of the `byte_count` bytes of a result or a piece the destination has, also if a recovery has repeated it.
   size_t count_exported_bytes(const ResultHeader& header, size_t byte_count) const;
-  /// How far each earlier consumer of `tenant` has come in `partition`.
-  std::vector<const PartitionProgress*> list_progress(const std::string& tenant, PartitionId partition) const;
+  /// How far each earlier consumer of `tenant`, or without it of any tenant, has come in `partition`.
+  std::vector<const PartitionProgress*> list_progress(std::optional<std::string_view> tenant,
+                                                      PartitionId partition) const;
   /// In each partition, those of the earlier consumer that has come furthest.
   std::map<PartitionId, SkippedRanges> list_skipped_ranges() const;
   /// Returns a successor's `progress` with their unfinished lines in the partitions that it has not begun.

@@ -118,6 +118,22 @@ TEST_F(DirectoryTargetTest, PublishesCommittedBatchAfterFailure) {
   EXPECT_EQ(read_file(first_file), "a\n");
 }
 
+TEST_F(DirectoryTargetTest, BatchWithBothNamesAfterAPowerLossIsPublishedOnce) {
+  {
+    const auto target = open_target();
+    const auto writer = target->create_writer({});
+    writer->append({}, to_bytes("a\n"));
+    const fs::path batch_path = *fs::directory_iterator(directory / ".eagerpipe-archive");
+    writer->commit({{3, {7}}}, BatchEnd::kComplete);
+    fs::create_hard_link(first_file, batch_path);
+  }
+  open_target();
+  EXPECT_EQ(read_file(first_file), "a\n");
+  fs::remove(first_file);
+  open_target();
+  EXPECT_FALSE(fs::exists(first_file));
+}
+
 TEST_F(DirectoryTargetTest, RefusesSecondExporterOtherClusterAndCorruptState) {
   {
     const auto target = open_target();

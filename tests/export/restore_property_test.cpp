@@ -1,6 +1,7 @@
 // A model of one partition goes through seeded restores, recoveries and restarts, while its destination changes its
 // consumer. The destination must get each result that the sink has at any export exactly once, under a line key of its
 // own.
+#include <list>
 #include <random>
 #include <ranges>
 #include <set>
@@ -228,6 +229,54 @@ TEST(LineKeys, PiecesAfterARestoreShareAnOffsetAndAnAbortAfterPiecesHasNone) {
   EXPECT_EQ(add_piece(2, 1), 0);
   EXPECT_EQ(add_piece(3, 0), 10'000'000);
   EXPECT_EQ(add_piece(3, 1), 10'000'000);
+}
+
+/// Exports streams of one result each.
+class EndedStreamKeys : public testing::Test {
+ protected:
+  /// Returns the offset of its `event_index`.
+  uint64_t export_stream(int name, const std::vector<const PartitionProgress*>& predecessors = {}) {
+    ++stream_count_;
+    const ResultHeader header{.stream = {"acme", std::to_string(name)},
+                              .is_last = true,
+                              .stream_id = 8 * stream_count_,
+                              .origin_id = stream_count_};
+    progress_.add_result(header, 1);
+    const uint64_t offset = reserve_event_index_offset(header, progress_, predecessors);
+    record_stream_end(header.stream, progress_.key_history);
+    return offset;
+  }
+
+  uint64_t stream_count_ = 0;
+  PartitionProgress progress_;
+};
+
+TEST_F(EndedStreamKeys, AreUniqueThroughRestoresAndSuccessors) {
+  std::set<std::pair<int, uint64_t>> keys;
+  std::list<PartitionProgress> earlier_consumers;
+  std::vector<const PartitionProgress*> predecessors;
+  for (int restore_count = 0; restore_count < 6; ++restore_count) {
+    for (int name = 0; name < 2000; name += 1 + restore_count % 3) {
+      const uint64_t offset = export_stream(name, predecessors);
+      ASSERT_TRUE(keys.emplace(name, offset).second && (offset == 0 || restore_count > 0)) << name;
+      if (name == 600 && restore_count % 2 == 1) {
+        predecessors.push_back(&earlier_consumers.emplace_back(std::exchange(progress_, {})));
+      }
+    }
+    record_rollback(progress_.key_history, predecessors);
+  }
+}
+
+TEST_F(EndedStreamKeys, StreamsAfterARestoreMakeNoOtherKeyLookUsed) {
+  for (int name = 0; name < 20; ++name) {
+    export_stream(name);
+  }
+  record_rollback(progress_.key_history, {});
+  int raised_count = 0;
+  for (int name = 20; name < 5000; ++name) {
+    raised_count += export_stream(name) > 0 ? 1 : 0;
+  }
+  EXPECT_LT(raised_count, 5);
 }
 
 TEST(LineKeys, OnlyTheEventIndexChanges) {

@@ -3,12 +3,14 @@
 import json
 import shutil
 import subprocess
+import tomllib
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
 import eagerpipe
 import pytest
-from conftest import BUILD_DIRECTORY, Cluster, parse_lines, wait_until
+from conftest import BUILD_DIRECTORY, Cluster, ExitCode, parse_lines, run_eagerpipe, wait_until
 from export_destinations import Database, read_exported_files, start_database
 from numbered_packets import build_capture, make_names, wait_for_query
 from stream_results import SMALL_CLUSTER, generate_capture
@@ -48,11 +50,13 @@ class Readers:
         for reader, events in (self.read_exports() | self._library_events).items():
             assert sorted(event["dns"]["rrname"] for event in events if "dns" in event) == expected_names, reader
 
+    def list_exports_with_repeated_keys(self) -> list[str]:
+        get_key = itemgetter("stream_name", "generation", "sequence", "event_index")
+        return [reader for reader, events in self.read_exports().items() if len({*map(get_key, events)}) < len(events)]
+
     def check_queries(self, expected_names: list[str]) -> None:
         self.check_query_names(expected_names)
-        for reader, events in self.read_exports().items():
-            keys = {(e["stream_name"], e["generation"], e["sequence"], e["event_index"]) for e in events}
-            assert len(keys) == len(events), reader
+        assert not self.list_exports_with_repeated_keys()
 
 
 def send_query(cluster: Cluster, query_name: str, stream_name: str = "open", is_last: bool = False) -> None:
@@ -162,10 +166,13 @@ def test_return_to_later_disks_delivers_their_unread_results(start_cluster, tmp_
     readers.check_queries(sorted(names))
 
 
-def restore_after_many_later_streams(start_cluster, tmp_path, database) -> tuple[Readers, list[str]]:
+def restore_after_many_later_streams(
+    start_cluster, tmp_path, database, should_replace_consumers: bool = False
+) -> tuple[Readers, list[str]]:
     """Returns the readers, and the sorted names of the queries that they must have."""
     cluster = start_cluster(SMALL_CLUSTER.replace("partition_count = 64", "partition_count = 1"))
     readers = Readers(cluster, tmp_path, database)
+    readers.read_results()
     cluster.kill(*(node["name"] for node in cluster.get_nodes("classification")))
     names = ["first", "second", "open"]
     for name in names:
@@ -178,22 +185,28 @@ def restore_after_many_later_streams(start_cluster, tmp_path, database) -> tuple
     cluster.read_results(len(names))
     readers.read_results()
     restore_backup(cluster, tmp_path / "backup")
+    if should_replace_consumers:
+        readers.replace_consumers()
+    # The first continues a generation, and the second uses one again.
     send_query(cluster, "new")
-    for name in ("first", "second", "new"):
+    send_query(cluster, "reused", "later-0")
+    for name in ("first", "second", "new", "reused"):
         wait_for_query(cluster, name)
     readers.read_results()
-    return readers, sorted([*names, "new"])
+    return readers, sorted([*names, "new", "reused"])
 
 
-def test_restore_repeats_no_result_of_a_stream_with_many_later_ones(start_cluster, tmp_path, database):
-    readers, names = restore_after_many_later_streams(start_cluster, tmp_path, database)
-    readers.check_query_names(names)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="export remembers the line keys of 8 ended streams")
-def test_restore_renumbers_lines_after_many_later_streams(start_cluster, tmp_path, database):
+def test_restore_repeats_no_result_or_line_key_of_a_stream_with_many_later_ones(start_cluster, tmp_path, database):
     readers, names = restore_after_many_later_streams(start_cluster, tmp_path, database)
     readers.check_queries(names)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a new consumer name gets no notice of a restore")
+def test_new_consumer_name_renumbers_lines_after_a_restore(start_cluster, tmp_path, database):
+    readers, names = restore_after_many_later_streams(start_cluster, tmp_path, database, should_replace_consumers=True)
+    readers.check_query_names(names)
+    if readers.list_exports_with_repeated_keys():
+        pytest.fail("line keys repeat")
 
 
 def test_old_ingress_disks_repeat_no_finished_stream(start_cluster, tmp_path):
@@ -235,6 +248,44 @@ def test_input_that_is_sent_again_after_a_restore_is_exported_once(start_cluster
         cluster.run("export", "--consumer", "archive", "--once", "--to", tmp_path / "output")
     if list_queries(tmp_path / "output") != ["query"]:
         pytest.fail("the query is exported twice")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a restored stream has the flows of its backup")
+def test_flow_that_was_open_in_a_backup_has_one_event(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER)
+    send_query(cluster, "query")
+    create_backup(cluster, tmp_path / "backup")
+    for is_restored in (False, True):
+        if is_restored:
+            restore_backup(cluster, tmp_path / "backup")
+        cluster.run("stream", "close", "open")
+        cluster.read_results(1)
+        cluster.run("export", "--consumer", "archive", "--once", "--to", tmp_path / "output")
+    assert list_queries(tmp_path / "output") == ["query"]
+    if [event["event_type"] for event in read_exported_files(tmp_path / "output")].count("flow") > 1:
+        pytest.fail("the flow has two events")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a revocation exists only in the map")
+def test_revocation_outlasts_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER)
+    client_path = tmp_path / "reader.toml"
+    client_path.write_text(cluster.run("credential", "issue", "--kind", "consumer", "--tenant", "default").stdout)
+    revoke = ("credential", "revoke", tomllib.loads(client_path.read_text())["credentials"]["consumer"].split(".")[3])
+
+    def is_refused() -> bool:
+        return run_eagerpipe("results", "--cluster", client_path, check=False).returncode == ExitCode.ACCESS_DENIED
+
+    create_backup(cluster, tmp_path / "backup")
+    cluster.run(*revoke)
+    wait_until(is_refused, "the credential is revoked")
+    restore_backup(cluster, tmp_path / "backup")
+    was_refused = is_refused()
+    # As the manual says.
+    cluster.run(*revoke)
+    wait_until(is_refused, "the credential is revoked again")
+    if not was_refused:
+        pytest.fail("the credential was valid after the restore")
 
 
 def test_successor_gets_the_unread_results_of_later_disks(start_cluster, tmp_path):
