@@ -18,10 +18,18 @@ gap's end.
 unbounded as before. If that happens on both holders, no remaining byte shows whether they have lost the same entry.
 `cluster recover` merges them without loss: `KnownIssue.CopiesThatLackDifferentSegmentsContinueWithoutARecovery`.
 
-A range of indexes per partition in the next segment was rejected: compaction mixes old entries into every segment, so the two copies' ranges
-would overlap. Repeating each summary, partition record and drop record in another segment has the same flaw as long as a gap is one range, so gaps would have to
-become sets in the log, the manifests and the reports. It would also double the partition records, which [already fill](bug-rd8-endless-compaction.md) the smallest logs. So a fix is possible, but was not
-built: it changes what every start and restore trusts, for two simultaneous faults after which `cluster recover` loses nothing.
+**Failed attempt.** Each segment began with a summary of the previous one: a range of entry indexes and the last partition record per partition, and whether it had a drop record. A
+missing segment then gave only those ranges as gaps. The expected failure's copies continued by themselves. Then each holder of one partition lost a random segment, with 40 seeds per row:
+
+| Log | `cluster recover` needed but lost nothing | Continued by itself |
+| --- | --- | --- |
+| 30 entries of 100 kB, before any compaction | 0 | 34 |
+| 400 entries of 100 kB, with releases and some long-lived ones | 13 | 24 |
+| 4,000 entries of 8 kB, likewise | 28 | 6 |
+
+Compaction mixes old entries into every segment, so the two ranges overlap, the more surely the more entries a segment has; a default segment has far more than these. It also repeats every partition record, which
+[already fill](bug-rd8-endless-compaction.md) the smallest logs, and adds a record type that every start must trust. So it was not kept. An exact fix needs gaps that are sets, in the log, the manifests and the
+reports, and a second list of every entry.
 
 **Cost.** 22 bytes per entry, within its charge, and 20 per batch; segment format 3.
 

@@ -21,4 +21,4 @@ cause, and running taps wait.
 
 **Cost.** 8 bytes per map update.
 
-**Tests.** `MapHistoryTest.RestoredMapFollowsTheAbandonedRunAfterAClockWasAhead`, `MapClockTest`.
+**Tests.** `MapHistoryTest.RestoredMapFollowsTheAbandonedRunAfterAClockWasAhead`, `MapClockTest`. The two cases of `MapClockKnownIssue` show the limits, and are expected to fail.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "controller/map_clock.h"
 #include "tests/node/control_plane_fixture.h"
@@ -306,6 +307,38 @@ TEST(MapClockTest, ClockThatWasBehindLeavesNoTimeInTheFuture) {
   simulation.run_for(1h);
   EXPECT_TRUE(adjust_map_clock(map, loop));
   EXPECT_EQ(get_map_time_us(map, loop), get_map_time_us({}, loop));
+}
+
+/// The map has a time from a clock that was an hour ahead.
+class MapClockKnownIssue : public testing::Test {
+ protected:
+  /// Returns the map's time at an election.
+  uint64_t elect_leader(ClusterMap& map) {
+    adjust_map_clock(map, loop_);
+    return get_map_time_us(map, loop_);
+  }
+
+  Simulation simulation_{1};
+  EventLoop& loop_ = simulation_.add_process("controller").get_loop();
+  ClusterMap map_{.version = get_map_time_us({}, loop_) + 1h / 1us};
+};
+
+TEST_F(MapClockKnownIssue, BackupFromAClockThatWasAheadFollowsTheAbandonedRun) {
+  ClusterMap backup = map_;
+  elect_leader(map_);
+  simulation_.run_for(1min);
+  const uint64_t abandoned_time_us = elect_leader(map_);
+  simulation_.run_for(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(elect_leader(backup), abandoned_time_us), "abandoned_time_us");
+}
+
+TEST_F(MapClockKnownIssue, BackupThatTheWallClockHasJustReachedFollowsTheAbandonedRun) {
+  elect_leader(map_);
+  ClusterMap backup = map_;
+  simulation_.run_for(50min);
+  const uint64_t abandoned_time_us = elect_leader(map_);
+  simulation_.run_for(11min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(elect_leader(backup), abandoned_time_us), "abandoned_time_us");
 }
 
 TEST_F(MapHistoryTest, RecoveryWithoutAnyHolderDoesNotContinueAnOldStore) {

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -75,3 +76,21 @@ def test_recover_keeps_the_intact_results_and_reports_the_loss(
     assert [event for event in kept_events if event in events] == [
         event for event in events if event["sequence"] != lost_sequence
     ]
+
+
+def test_holder_whose_files_were_deleted_has_every_result_after_its_restart(
+    start_cluster: Callable[..., Cluster], capture: Path
+) -> None:
+    cluster = start_cluster(f"{CONFIG}[nodes.sink]\ncount = 2\n")
+    events, (primary_name, backup_name) = store_results(cluster, capture)
+    shutil.rmtree(Path(cluster.get_node(backup_name)["data_directory"], "log"))
+    cluster.run("send", "--stream", "later", "--chunk-bytes", 200_000, capture)
+    message = "a log file was deleted or replaced; restart the node"
+    wait_until(lambda: message in cluster.run("status", check=False).stdout, "status names the deletion")
+    cluster.kill(backup_name)
+    cluster.up()
+    later_events = cluster.read_results(1, "--stream", "later")
+    cluster.wait_until_healthy()
+    cluster.kill(primary_name, lose_disk=True)
+    cluster.up()
+    assert len(later_events) == len(events) and cluster.read_results(2) == events + later_events

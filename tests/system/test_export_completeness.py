@@ -1,6 +1,7 @@
 """Readers neither skip nor repeat a result when their destination, their consumer or the sink has changed."""
 
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -360,6 +361,23 @@ def test_exporter_exits_after_a_restore_and_its_next_run_fills_the_gap(start_clu
     assert database.read_events() == expected
 
 
+def test_exporter_exits_after_a_restore_of_its_directory_and_its_next_run_fills_the_gap(start_cluster, tmp_path):
+    cluster, destination = start_cluster(SMALL_CLUSTER), tmp_path / "output"
+    expected = send_stream(cluster, "a")
+    export_once(cluster, destination)
+    backup_directory = shutil.copytree(destination, tmp_path / "backup")
+    exporter = start_exporter(cluster, destination, "--rotate-interval-s", 0.1)
+    expected += send_stream(cluster, "b")
+    wait_until(lambda: read_exported_files(destination) == expected, "the stream is exported")
+    exporter.send_signal(signal.SIGSTOP)
+    shutil.rmtree(destination)
+    backup_directory.rename(destination)
+    exporter.send_signal(signal.SIGCONT)
+    assert "start the export again" in exporter.communicate(timeout=30)[1] and exporter.returncode == 1
+    export_once(cluster, destination)
+    assert read_exported_files(destination) == expected
+
+
 @pytest.mark.parametrize("kind", ["files", "postgresql"])
 def test_new_consumer_name_continues_a_destination(start_cluster, tmp_path, request, kind):
     cluster = start_cluster(SMALL_CLUSTER)
@@ -381,6 +399,23 @@ def test_new_consumer_name_continues_a_destination(start_cluster, tmp_path, requ
     expected = group_by_stream(cluster.read_results(4, "--all-tenants"))
     cluster.run(*export, "renamed")
     assert group_by_stream(read_events()) == expected
+
+
+def test_destination_of_the_first_release_needs_a_run_of_its_deleted_consumer(start_cluster, database):
+    cluster = start_cluster(SMALL_CLUSTER)
+    expected = send_stream(cluster, "a")
+    export_once(cluster, database.url)
+    database.query(DOWNGRADE_TO_RELEASE_0_1_0)
+    cluster.run("consumer", "delete", "archive")
+    expected += send_stream(cluster, "b")
+    successor = ("export", "--once", "--to", database.url, "--consumer", "successor")
+    refusal = cluster.run(*successor, check=False)
+    assert refusal.returncode == ExitCode.USAGE and "run export once with that name" in refusal.stderr
+    export_once(cluster, database.url, "--all-tenants")
+    cluster.run("consumer", "delete", "archive")
+    expected += send_stream(cluster, "c")
+    cluster.run(*successor)
+    assert database.read_events() == expected
 
 
 def test_recreated_consumer_of_an_empty_destination_reports_deleted_results(start_cluster, tmp_path):

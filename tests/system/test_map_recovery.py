@@ -13,6 +13,10 @@ from node_processes import (
     start_single_member_etcd,
     wipe_disks,
 )
+from numbered_packets import make_names
+from stored_data import list_streams
+from stream_results import group_by_stream
+from test_reader_restore import send_query
 
 CONFIG = (
     "cluster.partition_count = 64\nnodes = { count = 1, ingress.count = 2, sink.count = 4, controller.count = 1 }\n"
@@ -116,12 +120,24 @@ def test_recover_without_a_running_sink_fails_and_leaves_the_copies(start_cluste
 
 def test_recover_with_one_running_sink_asks_for_a_second(start_cluster):
     cluster = start_cluster(CONFIG)
+    for name in make_names("query", 40):
+        send_query(cluster, name, name, is_last=True)
+    events = cluster.read_results(40)
+    cluster_map = cluster.request("controller-0", "/map")
+    survivor = [node["name"] for node in cluster_map["nodes"]].index("sink-3")
+    kept_names = {
+        stream["name"]
+        for stream in list_streams(cluster)
+        if any(holder["node"] == survivor for holder in cluster_map["sink_partitions"][stream["partition"]]["holders"])
+    }
     cluster.kill("sink-0", "sink-1", "sink-2", lose_disk=True)
     result = cluster.run(*RECOVER, check=False)
     assert result.returncode == ExitCode.UNAVAILABLE
     assert "until a second node of their role runs" in result.stderr
     cluster.up()
     cluster.wait_until_healthy()
+    kept_events = group_by_stream([event for event in events if event["stream_name"] in kept_names])
+    assert kept_events and kept_events.items() <= group_by_stream(parse_lines(cluster.run("results").stdout)).items()
 
 
 def test_one_recover_restores_the_map_and_the_partitions(start_cluster):
@@ -137,8 +153,9 @@ def test_one_recover_restores_the_map_and_the_partitions(start_cluster):
     assert cluster.get_status()["partitions"]["sink"]["unavailable_count"] == 0
 
 
-def test_controllers_refuse_separate_etcd_clusters(start_cluster):
+def test_controllers_refuse_separate_etcd_clusters(start_cluster, capture):
     cluster = start_cluster(CONFIG.replace("controller.count = 1", "controller.count = 3"))
+    send_stream(cluster, capture, "first")
     cluster.run("consumer", "create", "reader")
     cluster.kill(*list_names(cluster, "controller"))
     cluster.kill(*list_names(cluster, "etcd"), lose_disk=True)
@@ -155,3 +172,4 @@ def test_controllers_refuse_separate_etcd_clusters(start_cluster):
     wipe_disks(cluster, list_names(cluster, "etcd"))
     cluster.up()
     assert "reader" in cluster.run("consumer", "list").stdout
+    check_results(cluster, capture, "first")
