@@ -194,9 +194,9 @@ nlohmann::json Ingress::get_status() const {
     disconnected_count += is_disconnected(*stream) ? 1 : 0;
     quarantined_count += stream->get_log().get_quarantines().size();
     backlog_bytes += stream->get_backlog_bytes();
-    if (stream->get_stall_time() > kStallReportTime && ++stalled_count <= kMaxListedStallCount) {
+    if (stream->get_reported_stall_time() > kStallReportTime && ++stalled_count <= kMaxListedStallCount) {
       nlohmann::json& entry = stalled_streams.emplace_back(describe_identity(stream->get_log().get_record().info));
-      entry["stall_s"] = to_seconds(stream->get_stall_time());
+      entry["stall_s"] = to_seconds(stream->get_reported_stall_time());
       const std::string& problem = stream->get_routes().get_problem();
       entry["reason"] = problem.empty() ? "the route is slow" : problem;
     }

@@ -404,6 +404,11 @@ TimePoint IngressStream::get_stall_start_time() const {
   return std::min(tap_wait_time_, oldest == nullptr ? result_time_ : std::max(result_time_, oldest->arrival_time));
 }
 
+Duration IngressStream::get_reported_stall_time() const {
+  return needs_sink_position() && routes_.is_failing() ? get_context().loop.get_time() - result_time_
+                                                       : get_stall_time();
+}
+
 Duration IngressStream::get_stall_time() const {
   if (result_count_ >= log_.get_accepted_position().next_sequence) {
     return {};

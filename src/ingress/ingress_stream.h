@@ -128,6 +128,8 @@ class IngressStream {
   uint32_t compute_weight(double byte_rate, uint64_t byte_count) const;
   /// How long an accepted chunk has waited without any new result.
   Duration get_stall_time() const;
+  /// The same, or the time without a result if the stream accepts no chunk because its routes fail.
+  Duration get_reported_stall_time() const;
   /// Recovery slots go to the stream for which this is earliest.
   TimePoint get_stall_start_time() const;
 

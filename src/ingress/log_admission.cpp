@@ -108,7 +108,9 @@ std::string_view LogAdmission::check_new_stream(const std::string& tenant, uint6
 std::string_view LogAdmission::check_chunk(IngressStream& stream, const ChunkInfo& chunk) {
   if (stream.needs_sink_position()) {
     stream.get_routes().request_route();
-    return "the stream's position is not yet compared with the sink's after a restart or a recovery";
+    return stream.get_routes().is_failing()
+               ? "the stream cannot continue after a restart or a restore; see `status` and `stream abort`"
+               : "the stream's position is not yet compared with the sink's after a restart or a recovery";
   }
   if (chunk.is_last && chunk.byte_count == 0) {
     return {};

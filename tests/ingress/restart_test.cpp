@@ -66,6 +66,9 @@ TEST_F(IngressRestartTest, StreamWhoseCheckpointIsAheadOfTheSinkAcceptsNoChunk) 
   const nlohmann::json stream = describe_stream();
   ASSERT_TRUE(stream["problem"].get<std::string>().starts_with("data was lost")) << stream;
   EXPECT_EQ(stream["accepted_count"], 1);
+  const nlohmann::json status = get_holder(kIngressRole, 0).get_shard_statuses()[0]["role"];
+  ASSERT_EQ(status["stalled_streams"].size(), 1);
+  EXPECT_EQ(status["stalled_streams"][0]["reason"], stream["problem"]);
 
   history_->permit_abort(0);
   send_stream_request("abort_stream");
