@@ -23,6 +23,15 @@ inline void append_column(std::string& row, std::string_view text) {
   row += '\t';
 }
 
+/// Appends a `timestamptz`. It is NULL unless `text` is a time, because a last stage can write any text, and the server
+/// would refuse the whole batch.
+inline void append_time_column(std::string& row, std::string_view text) {
+  const std::optional<absl::Time> time = parse_time(std::string(text));
+  const absl::civil_year_t year = time ? absl::ToCivilYear(*time, absl::UTCTimeZone()).year() : 0;
+  append_column(
+      row, year < 1000 || year > 9999 ? "" : absl::FormatTime("%Y-%m-%d %H:%M:%E6S+00", *time, absl::UTCTimeZone()));
+}
+
 /// Appends the last column. A tab or CR is whitespace in JSON, and becomes a blank. jsonb cannot hold U+0000, so if a
 /// plugin stage writes one, it becomes the four characters \x00, as in the built-in stages. Any other line of a
 /// plugin that jsonb would refuse becomes a JSON string.

@@ -1,7 +1,6 @@
 #include "export/event_filter.h"
 
 #include <algorithm>
-#include <optional>
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
@@ -12,16 +11,6 @@
 
 namespace eagerpipe {
 namespace {
-
-std::optional<absl::Time> parse_time(const std::string& text) {
-  for (const char* format : {"%Y-%m-%d%ET%H:%M:%E*S%Ez", "%Y-%m-%d%ET%H:%M:%E*S", "%Y-%m-%d %H:%M:%E*S%Ez",
-                             "%Y-%m-%d %H:%M:%E*S", "%Y-%m-%d%ET%H:%M", "%Y-%m-%d %H:%M", "%Y-%m-%d"}) {
-    if (absl::Time time; absl::ParseTime(format, text, &time, nullptr)) {
-      return time;
-    }
-  }
-  return std::nullopt;
-}
 
 absl::Time parse_time_option(const std::string& text, absl::Time default_time) {
   const std::optional<absl::Time> time = text.empty() ? default_time : parse_time(text);
@@ -45,6 +34,16 @@ std::vector<std::string_view> list_built_in_event_types() {
 }
 
 }  // namespace
+
+std::optional<absl::Time> parse_time(const std::string& text) {
+  for (const char* format : {"%Y-%m-%d%ET%H:%M:%E*S%Ez", "%Y-%m-%d%ET%H:%M:%E*S", "%Y-%m-%d %H:%M:%E*S%Ez",
+                             "%Y-%m-%d %H:%M:%E*S", "%Y-%m-%d%ET%H:%M", "%Y-%m-%d %H:%M", "%Y-%m-%d"}) {
+    if (absl::Time time; absl::ParseTime(format, text, &time, nullptr)) {
+      return time;
+    }
+  }
+  return std::nullopt;
+}
 
 bool is_built_in_event_type(std::string_view event_type) {
   static const std::vector<std::string_view> event_types = list_built_in_event_types();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -8,6 +9,8 @@
 
 namespace eagerpipe {
 
+/// `text` is a date or time in ISO 8601, in UTC unless it has an offset.
+std::optional<absl::Time> parse_time(const std::string& text);
 bool is_built_in_event_type(std::string_view event_type);
 
 /// Selects result lines. An empty value selects all.

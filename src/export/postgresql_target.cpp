@@ -116,8 +116,9 @@ class PostgresqlTarget final : public ExportTarget {
                        header.sequence, event_index++);
         const std::string_view event_type = find_event_type(fields);
         const EventInterval interval = find_event_interval(fields, event_type);
-        for (const std::string_view column : {event_type, find_timestamp(fields), interval.start, interval.end}) {
-          append_column(rows_, column);
+        append_column(rows_, event_type);
+        for (const std::string_view time : {find_timestamp(fields), interval.start, interval.end}) {
+          append_time_column(rows_, time);
         }
         append_json_column(rows_, line, event_type);
         if (rows_.size() >= kCopyBufferBytes) {

@@ -50,7 +50,7 @@ class LineSplitter {
 /// Returns the first string value that follows `prefix`, such as `"event_type":"`; empty if there is none. The value
 /// has no escapes. Text from the wire cannot match `prefix`, because its quotes are escaped.
 inline std::string_view find_string_field(std::string_view line, std::string_view prefix) {
-  const void* const match = ::memmem(line.data(), line.size(), prefix.data(), prefix.size());
+  const void* const match = line.empty() ? nullptr : ::memmem(line.data(), line.size(), prefix.data(), prefix.size());
   if (match == nullptr) {
     return {};
   }
@@ -86,6 +86,27 @@ inline std::optional<uint64_t> find_event_index(std::string_view line) {
   return find_integer_field(line, R"("event_index":)");
 }
 
+/// The text of the event's own `flow` object up to its first closing brace; empty if it has none. A plugin's members
+/// can have the same names at another depth.
+inline std::string_view find_flow_object(std::string_view line) {
+  int depth = 0;
+  bool is_in_string = false;
+  for (size_t offset = 0; offset < line.size(); ++offset) {
+    const char character = line[offset];
+    if (is_in_string) {
+      offset += character == '\\' ? 1 : 0;
+      is_in_string = character != '"';
+    } else if (character != '"') {
+      depth += (character == '{' ? 1 : 0) - (character == '}' ? 1 : 0);
+    } else if (const std::string_view rest = line.substr(offset); depth == 1 && rest.starts_with(R"("flow":{)")) {
+      return rest.substr(0, rest.find('}'));
+    } else {
+      is_in_string = true;
+    }
+  }
+  return {};
+}
+
 /// The times of the first and the last packet that an event describes.
 struct EventInterval {
   std::string_view start;
@@ -95,7 +116,8 @@ struct EventInterval {
 /// The `timestamp` of a flow, and of an alert that it raised, can be long after its last packet.
 inline EventInterval find_event_interval(std::string_view line, std::string_view event_type) {
   if (event_type == "flow" || event_type == "flow_update" || event_type == "alert") {
-    const EventInterval interval{find_string_field(line, R"("start":")"), find_string_field(line, R"("end":")")};
+    const std::string_view flow = find_flow_object(line);
+    const EventInterval interval{find_string_field(flow, R"("start":")"), find_string_field(flow, R"("end":")")};
     if (!interval.start.empty() && !interval.end.empty()) {
       return interval;
     }

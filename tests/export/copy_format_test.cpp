@@ -16,6 +16,15 @@ TEST(CopyFormat, EscapesSeparatorsAndReplacesOnlyNul) {
             "\n");
 }
 
+TEST(CopyFormat, TextThatIsNoTimeIsNull) {
+  std::string row;
+  for (const char* text : {"2024-05-01T13:30:00.000001+0200", "2024-05-01", "pending", "", "2024-02-30T00:00:00Z",
+                           "infinite-future", "300000-01-01"}) {
+    append_time_column(row, text);
+  }
+  EXPECT_EQ(row, "2024-05-01 11:30:00.000001+00\t2024-05-01 00:00:00.000000+00\t\\N\t\\N\t\\N\t\\N\t\\N\t");
+}
+
 TEST(CopyFormat, JsonWhitespaceIsNoDelimiter) {
   std::string row = "a\t";
   append_json_column(row, "[1,\t2]\r", "");

@@ -67,6 +67,17 @@ TEST(EventFilter, SelectsAnAlertOfAFlowByTheTimesOfThatFlow) {
   EXPECT_TRUE(EventFilter({.since = "2024-05-01T13:21"}).matches(head + tail));
 }
 
+TEST(EventFilter, TakesNoTimeFromAMemberThatAPluginHasAdded) {
+  const std::string head = R"({"timestamp":"2024-05-01T13:25:00.000000+0000","event_type":"alert",)";
+  const std::string times = R"({"start":"2021-01-01T00:00:00Z","end":"2022-01-01T00:00:00Z"})";
+  const std::string flow = R"(,"flow":{"start":"2024-05-01T13:10:00.0+0000","end":"2024-05-01T13:20:00.0+0000"}})";
+  for (const std::string& member : {R"("indicator":)" + times, R"("a":[{"b":"\\\"}]","flow":)" + times + "}]"}) {
+    const std::string start = head + member;
+    EXPECT_TRUE(EventFilter({.since = "2024-05-01T13:21"}).matches(start + "}")) << member;
+    EXPECT_TRUE(EventFilter({.since = "2024-05-01", .until = "2024-05-01T13:11"}).matches(start + flow)) << member;
+  }
+}
+
 TEST(EventFilter, KnowsAPluginsTypeOnceALineHasHadIt) {
   EventFilter filter({.event_types = {"alert", "mine"}, .hosts = {"10.0.0.1"}});
   EXPECT_TRUE(filter.describe_unknown_event_types().starts_with(R"(--event-type "mine" is unknown)"));

@@ -1,0 +1,11 @@
+# WO5: a last stage's `start` and `end` members became an alert's times
+
+**Found by** a model tester. `results --since` omitted the alert, and a text that is no time made every PostgreSQL export exit 1.
+
+**Cause.** The first members of those names counted, at any depth, and the time columns were copied unchecked.
+
+**Fix.** Only the event's own `flow` object has the times. A time column is parsed, and is NULL if that fails.
+
+**Cost.** Three times are parsed and formatted per row. A plugin's time in a notation that only PostgreSQL reads is NULL now, and one without an offset is UTC, as for `--since`.
+
+**Tests.** `EventFilter.TakesNoTimeFromAMemberThatAPluginHasAdded` fails without the fix; `CopyFormat.TextThatIsNoTimeIsNull`.
