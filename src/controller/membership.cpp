@@ -306,7 +306,9 @@ Membership::Member& Membership::admit(const NodeHello& hello) {
   }
   for (const NodeInfo& listed : map.nodes) {
     if (listed.name == node.name && listed.role != node.role && listed.state != NodeState::kRemoved) {
-      throw FormatError(fmt::format("node {} has role {}, but joined as {}", node.name, node.role, listed.role));
+      throw FormatError(
+          fmt::format("node {0} has role {1}, but joined as {2}; to change its role, run `node remove {0}`", node.name,
+                      node.role, listed.role));
     }
   }
   const auto is_listed = [&](const NodeInfo& listed) {

@@ -5,7 +5,9 @@ import re
 import shutil
 from pathlib import Path
 
-from conftest import SOURCE_DIRECTORY, Cluster, ExitCode, parse_lines, run_eagerpipe
+import pytest
+from conftest import SOURCE_DIRECTORY, Cluster, ExitCode, parse_lines, run_eagerpipe, wait_until
+from node_processes import get_map_entry, start_node
 from stored_data import CONFIG, restore_archive
 from stream_results import group_by_stream
 
@@ -67,3 +69,37 @@ def test_log_without_an_identity_is_refused_by_its_entries_and_its_map(start_clu
         streams = group_by_stream(parse_lines(cluster.run("results", "--all-tenants").stdout))
     expected = group_by_stream(manifest["events"])
     assert {key: streams[key][: len(events)] for key, events in expected.items()} == expected
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a log of 0.2.0 does not name its node")
+def test_volumes_that_were_exchanged_at_the_upgrade_can_be_put_back(start_cluster, tmp_path):
+    cluster = start_cluster(CONFIG)
+    first, second = (Path(node["data_directory"]) for node in cluster.get_nodes("sink"))
+
+    def exchange_volumes() -> None:
+        first.rename(tmp_path / "volume")
+        second.rename(first)
+        (tmp_path / "volume").rename(second)
+
+    archive_path = SOURCE_DIRECTORY / "tests/stored_data/0.2.0.tar.xz"
+    with restore_archive(archive_path, cluster, tmp_path / "archive", "disks", should_start=False):
+        exchange_volumes()
+        cluster.up()
+        cluster.wait_until_healthy()
+    cluster.down()
+    exchange_volumes()
+    cluster.allow_exit_of_each_node()
+    if "has log files of sink node" in cluster.run("up", "--detach", check=False).stderr:
+        pytest.fail("the nodes refuse their own volumes")
+
+
+def test_node_changes_its_role_after_its_removal(start_cluster):
+    cluster = start_cluster(CONFIG.replace("sink.count = 2", "sink.count = 3"))
+    cluster.run("node", "drain", "sink-2")
+    cluster.kill("sink-2", lose_disk=True)
+    log_path = cluster.directory / "logs/sink-2.log"
+    start_node(cluster, "sink-2", "node.role='ingress'")
+    wait_until(lambda: "run `node remove sink-2`" in log_path.read_text(), "the node is refused")
+    cluster.run("node", "remove", "sink-2")
+    wait_until(lambda: get_map_entry(cluster, "sink-2")["role"] == "ingress", "the node has joined")
+    cluster.wait_until_healthy()
