@@ -123,8 +123,8 @@ struct AnalyzerContext {
   int64_t acknowledgment_number = TcpPositionRecord::kUnknown;
   /// That of the TcpPositionRecord, for its first payload.
   uint16_t idle_ms = 0;
-  /// The current payload of a UDP flow.
-  ByteView datagram;
+  /// The current payload of a UDP flow, or DNS message of a TCP flow.
+  ByteView message;
   /// Set while the flow ends.
   const FlowSummary* final_summary = nullptr;
   /// An analyzer that stops can leave the rest of the payload here, for the protocol that it starts.
@@ -169,8 +169,9 @@ struct AnalyzerContext {
     // A host on several networks sends its multicast messages to each.
     const bool is_copy =
         flow.identity.protocol == kTcp
-            ? mirror_filter.is_tcp_copy(record, fields, flow.first_sequence_number, flow.event_count, stream_time_ns)
-            : !flow.has_group_address() && mirror_filter.filter_udp_event(record, fields, datagram, stream_time_ns);
+            ? mirror_filter.filter_tcp_event(record, fields, message, flow.first_sequence_number, flow.event_count,
+                                             stream_time_ns)
+            : !flow.has_group_address() && mirror_filter.filter_udp_event(record, fields, message, stream_time_ns);
     if (!is_copy) {
       write_record(output, record, fields);
     }

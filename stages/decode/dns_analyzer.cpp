@@ -72,7 +72,8 @@ void DnsAnalyzer::decode_partial(Side& side, AnalyzerContext& context) {
   if (partial.size() > kLengthBytes && !side.is_searching) {
     AnalyzerContext message_context = context;
     message_context.time_ns = side.time_ns == 0 ? context.time_ns : side.time_ns;
-    decode_dns_message(ByteView(partial).subspan(kLengthBytes), message_context);
+    message_context.message = ByteView(partial).subspan(kLengthBytes);
+    decode_dns_message(message_context.message, message_context);
   }
 }
 

@@ -62,7 +62,7 @@ void FlowDecoder::process_payload(Direction direction, ByteView payload, bool ha
   if (payload.empty()) {
     return;
   }
-  context.datagram = is_tcp ? ByteView() : payload;
+  context.message = is_tcp ? ByteView() : payload;
   if (is_tcp && (description_.partial_tls_header.size > 0 || payload.size() < kClientHelloStartBytes)) [[unlikely]] {
     detect_split_client_hello(direction, payload, context);
   }

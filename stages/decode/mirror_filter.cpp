@@ -33,6 +33,13 @@ uint64_t get_network(const FlowIdentity& flow) {
   return uint64_t{flow.tunnel_id} << 32 | std::bit_cast<uint32_t>(flow.vlan_ids);
 }
 
+/// Returns nothing unless `event` is of the DNS message `message`.
+std::optional<Direction> get_lookup_direction(const EventRecord& event, ByteView message) {
+  return event.event_type == EventType::kDns && message.size() >= kDnsHeaderBytes
+             ? std::optional(get_dns_direction(message))
+             : std::nullopt;
+}
+
 template <class Entry>
 bool are_copies(const Entry& left, const Entry& right, uint32_t max_delay_ms) {
   return left.network != right.network &&
@@ -49,17 +56,25 @@ void add_entry(ExpiringTable<Value>& table, uint64_t key, const Value& value, ui
 
 }  // namespace
 
-bool MirrorFilter::is_tcp_copy(const EventRecord& event, ByteView fields, uint32_t first_sequence_number,
-                               uint32_t event_index, int64_t stream_time_ns) {
+bool MirrorFilter::filter_tcp_event(EventRecord& event, ByteView fields, ByteView message,
+                                    uint32_t first_sequence_number, uint32_t event_index, int64_t stream_time_ns) {
   State& state = update_state(stream_time_ns);
+  const uint32_t time_ms = state.get_time_ms();
   const uint64_t fingerprint =
       compute_fingerprint(event.identity, fields, uint64_t{first_sequence_number} << 32 | event_index);
   const Entry entry{get_network(event.identity), static_cast<uint64_t>(event.time_ns)};
-  const Entry* const other = state.tcp_events.find(fingerprint, state.get_time_ms());
+  const Entry* const other = state.tcp_events.find(fingerprint, time_ms);
   if (other != nullptr && are_copies(*other, entry, kMaxTcpDelayMs)) {
+    if (const Origin* const original = state.origins.find(fingerprint, time_ms)) {
+      track_lookup(event, message, *original);
+    }
     return true;
   }
-  add_entry(state.tcp_events, fingerprint, entry, state.get_time_ms(), kMaxTcpDelayMs);
+  track_lookup(event, message, std::nullopt);
+  if (get_lookup_direction(event, message) == kToServer) {
+    add_entry(state.origins, fingerprint, get_origin(event.identity), time_ms, kMaxTcpDelayMs);
+  }
+  add_entry(state.tcp_events, fingerprint, entry, time_ms, kMaxTcpDelayMs);
   return false;
 }
 
@@ -71,31 +86,40 @@ bool MirrorFilter::filter_udp_event(EventRecord& event, ByteView fields, ByteVie
   }
   State& state = update_state(stream_time_ns);
   const uint32_t time_ms = state.get_time_ms();
-  FlowIdentity& flow = event.identity;
+  const FlowIdentity& flow = event.identity;
   const uint64_t fingerprint = compute_fingerprint(flow, fields, XXH3_64bits(datagram.data(), datagram.size()));
   const Entry entry{get_network(flow), static_cast<uint64_t>(event.time_ns)};
   const UdpEntry* const other = state.udp_events.find(fingerprint, time_ms);
-  const bool is_copy = other != nullptr && are_copies(other->entry, entry, kMaxUdpDelayMs);
-  const bool is_dns = event.event_type == EventType::kDns && datagram.size() >= kDnsHeaderBytes;
-  const bool is_query = is_dns && get_dns_direction(datagram) == kToServer;
-  const uint64_t lookup_key = XXH3_64bits_withSeed(datagram.data(), 2, flow.flow_id);
-  const Origin* const origin = is_dns ? state.origins.find(lookup_key, time_ms) : nullptr;
-  if (is_query && (is_copy || origin != nullptr)) {
-    const Origin own_origin{flow.flow_id, flow.vlan_ids, flow.tunnel_id, flow.tunnel_type};
-    add_entry(state.origins, lookup_key, is_copy ? other->origin : own_origin, time_ms, kOriginLifetimeMs);
-  }
-  if (is_copy) {
+  if (other != nullptr && are_copies(other->entry, entry, kMaxUdpDelayMs)) {
+    track_lookup(event, datagram, other->origin);
     return true;
   }
-  if (!is_query && origin != nullptr) {
+  track_lookup(event, datagram, std::nullopt);
+  add_entry(state.udp_events, fingerprint, {entry, get_origin(flow)}, time_ms, kMaxUdpDelayMs);
+  return false;
+}
+
+MirrorFilter::Origin MirrorFilter::get_origin(const FlowIdentity& flow) {
+  return {flow.flow_id, flow.vlan_ids, flow.tunnel_id, flow.tunnel_type};
+}
+
+void MirrorFilter::track_lookup(EventRecord& event, ByteView message, std::optional<Origin> original) {
+  const std::optional<Direction> direction = get_lookup_direction(event, message);
+  if (!direction) {
+    return;
+  }
+  FlowIdentity& flow = event.identity;
+  const uint32_t time_ms = state_->get_time_ms();
+  const uint64_t lookup_key = XXH3_64bits_withSeed(message.data(), 2, flow.flow_id);
+  const Origin* const origin = state_->origins.find(lookup_key, time_ms);
+  if (direction == kToServer && (original || origin != nullptr)) {
+    add_entry(state_->origins, lookup_key, original.value_or(get_origin(flow)), time_ms, kOriginLifetimeMs);
+  } else if (direction == kToClient && origin != nullptr) {
     flow.flow_id = origin->flow_id;
     flow.vlan_ids = origin->vlan_ids;
     flow.tunnel_id = origin->tunnel_id;
     flow.tunnel_type = origin->tunnel_type;
   }
-  add_entry(state.udp_events, fingerprint, {entry, {flow.flow_id, flow.vlan_ids, flow.tunnel_id, flow.tunnel_type}},
-            time_ms, kMaxUdpDelayMs);
-  return false;
 }
 
 size_t MirrorFilter::get_state_bytes() const {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 
 #include "eagerpipe/analysis_records.h"
 #include "stages/events/expiring_table.h"
@@ -13,13 +14,12 @@ namespace eagerpipe {
 /// Only an event with equal content is dropped, so a decoy connection in another VLAN or tunnel can hide nothing.
 class MirrorFilter {
  public:
-  /// Whether a flow with the same endpoints and first sequence number, but another VLAN or tunnel, just had this event
-  /// at this `event_index`.
-  bool is_tcp_copy(const EventRecord& event, ByteView fields, uint32_t first_sequence_number, uint32_t event_index,
-                   int64_t stream_time_ns);
+  /// Returns whether a flow with the same endpoints and first sequence number, but another VLAN or tunnel, just had
+  /// this event at this `event_index`. `message` is that of a DNS event.
+  bool filter_tcp_event(EventRecord& event, ByteView fields, ByteView message, uint32_t first_sequence_number,
+                        uint32_t event_index, int64_t stream_time_ns);
 
-  /// Returns whether such a flow just had this event for the same `datagram`. An answer passes the VLANs in reverse
-  /// order, so that of a DNS query which was a copy gets the flow ID, VLANs and tunnel of the original.
+  /// Returns whether such a flow just had this event for the same `datagram`.
   bool filter_udp_event(EventRecord& event, ByteView fields, ByteView datagram, int64_t stream_time_ns);
 
   size_t get_state_bytes() const;
@@ -51,7 +51,7 @@ class MirrorFilter {
     /// The stream's latest events, by fingerprint.
     ExpiringTable<Entry> tcp_events;
     ExpiringTable<UdpEntry> udp_events;
-    /// By the flow ID and the identifier of a DNS query that was a copy.
+    /// By the flow ID and the identifier of a DNS query that was a copy, and by the fingerprint of a query over TCP.
     ExpiringTable<Origin> origins;
     int64_t time_ns = 0;
 
@@ -62,6 +62,12 @@ class MirrorFilter {
       archive(tcp_events, udp_events, origins, time_ns);
     }
   };
+
+  static Origin get_origin(const FlowIdentity& flow);
+
+  /// An answer passes the VLANs in reverse order, so that of a DNS query which was a copy gets the flow ID, VLANs and
+  /// tunnel of the original. `original` is set if `event` is a copy.
+  void track_lookup(EventRecord& event, ByteView message, std::optional<Origin> original);
 
   /// Creates the state unless it exists, and advances its time.
   State& update_state(int64_t stream_time_ns);

@@ -222,22 +222,27 @@ TEST(DecodeStage, ManyDatagramsMakeNoMirroredEventRepeat) {
 }
 
 TEST(DecodeStage, MirroredAnswerHasTheFlowOfItsQuery) {
-  RecordScript script;
-  FlowIdentity identity = make_identity(kUdp, 53);
-  identity.vlan_ids[0] = 10;
-  const uint32_t client_flow = script.start_flow(identity);
-  identity.vlan_ids[0] = 20;
-  const uint32_t server_flow = script.start_flow(identity);
-  for (const std::string name : {"a.test", "b.test"}) {
-    script.add_payload(client_flow, kToServer, make_dns_query(name));
-    script.add_payload(server_flow, kToServer, make_dns_query(name));
-    script.advance_time(3);
-    script.add_payload(server_flow, kToClient, make_dns_answer(name, {}));
-    script.add_payload(client_flow, kToClient, make_dns_answer(name, {}));
+  for (const uint8_t protocol : {kUdp, kTcp}) {
+    RecordScript script;
+    FlowIdentity identity = make_identity(protocol, 53);
+    identity.vlan_ids[0] = 10;
+    const uint32_t client_flow = script.start_flow(identity);
+    identity.vlan_ids[0] = 20;
+    const uint32_t server_flow = script.start_flow(identity);
+    const auto frame_message = [&](const std::string& message) {
+      return protocol == kTcp ? encode_vector(message, 2) : message;
+    };
+    for (const std::string name : {"a.test", "b.test"}) {
+      script.add_payload(client_flow, kToServer, frame_message(make_dns_query(name)));
+      script.add_payload(server_flow, kToServer, frame_message(make_dns_query(name)));
+      script.advance_time(3);
+      script.add_payload(server_flow, kToClient, frame_message(make_dns_answer(name, {})));
+      script.add_payload(client_flow, kToClient, frame_message(make_dns_answer(name, {})));
+    }
+    const Events events = AnalysisPipeline().run(script);
+    EXPECT_EQ(collect_values(events, "dns", "/vlan/0"), "[10, 10, 10, 10]"_json) << int{protocol};
+    EXPECT_EQ(collect_values(events, "dns", "/flow_id"), "[1000, 1000, 1000, 1000]"_json) << int{protocol};
   }
-  const Events events = AnalysisPipeline().run(script);
-  EXPECT_EQ(collect_values(events, "dns", "/vlan/0"), "[10, 10, 10, 10]"_json);
-  EXPECT_EQ(collect_values(events, "dns", "/flow_id"), "[1000, 1000, 1000, 1000]"_json);
 }
 
 // `reassembly` releases the segments that have waited on reused ports with their own times.
