@@ -15,6 +15,7 @@ can have a wrong number there, so a client that continues after its SYN and ackn
 connection then joined the directions wrongly again.
 
 **Limit.** If the lag spans a whole connection, the later ones can be a flow for each direction, without statuses, until a pause exceeds the lag.
+[That has since been fixed](bug-ua1b-connections-that-one-direction-lacks.md).
 
 **Cost.** 260 bytes for a flow that has only a server.
 

@@ -53,6 +53,8 @@ struct Flow : FlowFields {
     return counters.directions[direction].payload_bytes + counters.directions[direction].gap_bytes;
   }
 
+  bool has_packets(Direction direction) const { return counters.directions[direction].packet_count > 0; }
+
   bool has_received_data(Direction direction) const {
     return get_next_offset(direction) > 0 || out_of_order[direction];
   }

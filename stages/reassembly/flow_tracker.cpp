@@ -37,14 +37,13 @@ uint8_t get_source_index(const DecodedPacket& packet, std::array<uint16_t, 2> po
   return std::memcmp(packet.addresses, packet.addresses + address_bytes, address_bytes) > 0 ? 1 : 0;
 }
 
-bool is_initial_syn(const CandidateSegment& candidate) {
-  return (candidate.decode_segment().tcp_flags & (kSyn | kAck)) == kSyn;
-}
-
-/// Whether `candidate` is a SYN, or a SYN-ACK for another SYN than that of `flow`.
-bool starts_other_handshake(const Flow& flow, const CandidateSegment& candidate) {
-  const DecodedPacket packet = candidate.decode_segment();
-  return (packet.tcp_flags & kSyn) != 0 && !answers_own_syn(flow, flow.get_direction(candidate.source_index), packet);
+/// Removes the segments for which `is_taken(segment)` from `segments`, and returns them.
+template <class Predicate>
+std::vector<CandidateSegment> take_segments_if(std::vector<CandidateSegment>& segments, Predicate is_taken) {
+  const auto taken = std::ranges::stable_partition(segments, std::not_fn(is_taken));
+  std::vector<CandidateSegment> result(std::move_iterator(taken.begin()), std::move_iterator(taken.end()));
+  segments.erase(taken.begin(), taken.end());
+  return result;
 }
 
 std::pair<int64_t, uint32_t> get_waiting_key(const Flow& flow) {
@@ -161,6 +160,12 @@ void FlowTracker::add_disputed_segment(Flow& flow, uint8_t source_index, const D
   if (add_beside_early_segments(flow, source_index, packet, origin, time_ns)) {
     return;
   }
+  if (flow.has_candidates() && starts_missing_direction(flow, flow.get_direction(source_index), packet)) {
+    const auto is_earlier = [&](const CandidateSegment& candidate) {
+      return candidate.source_index == source_index && is_failed_attempt(flow, candidate);
+    };
+    resolve_earlier_segments(flow, take_segments_if(flow.extension->candidates, is_earlier), packet);
+  }
   const auto get_verdict = [&](const CandidateSegment& candidate) {
     return judge_candidate(flow, candidate, flow.get_direction(source_index), packet, time_ns);
   };
@@ -168,12 +173,17 @@ void FlowTracker::add_disputed_segment(Flow& flow, uint8_t source_index, const D
   for (const CandidateSegment& candidate : flow.ensure_extension().candidates) {
     verdict = std::max(verdict, get_verdict(candidate));
   }
-  if (verdict != CandidateVerdict::kUndecided) {
-    // Without any answer so far, each SYN was an attempt of its own.
-    const bool accepts_each_syn = verdict == CandidateVerdict::kConfirmed && flow.get_state() == FlowState::kNew;
+  if (verdict == CandidateVerdict::kRejected) {
+    // The other direction may be a connection ahead.
+    std::vector<CandidateSegment> undecided =
+        take_segments_if(flow.extension->candidates, [&](const CandidateSegment& candidate) {
+          return candidate.source_index != source_index && get_verdict(candidate) == CandidateVerdict::kUndecided;
+        });
+    resolve_candidates(flow, [](const CandidateSegment&) { return false; });
+    flow.extension->candidates = std::move(undecided);
+  } else if (verdict == CandidateVerdict::kConfirmed) {
     resolve_candidates(flow, [&](const CandidateSegment& candidate) {
-      return get_verdict(candidate) == CandidateVerdict::kConfirmed ||
-             (accepts_each_syn && starts_other_handshake(flow, candidate));
+      return get_verdict(candidate) == CandidateVerdict::kConfirmed || may_start_connection(flow, candidate);
     });
     if (flow.has_waiting_segments()) {
       return add_disputed_segment(flow, source_index, packet, origin, time_ns);
@@ -191,7 +201,10 @@ void FlowTracker::add_disputed_segment(Flow& flow, uint8_t source_index, const D
     return;
   }
   if (segment_class == SegmentClass::kNewConnection) {
-    resolve_candidates(flow, [](const CandidateSegment&) { return false; });
+    resolve_candidates(flow, [&](const CandidateSegment& candidate) { return may_start_connection(flow, candidate); });
+    if (flow.has_waiting_segments()) {
+      return add_disputed_segment(flow, source_index, packet, origin, time_ns);
+    }
     flow.ensure_extension().early_segments.push_back(
         CandidateSegment::copy_packet(packet, source_index, origin, time_ns));
     return;
@@ -201,41 +214,98 @@ void FlowTracker::add_disputed_segment(Flow& flow, uint8_t source_index, const D
 
 bool FlowTracker::add_beside_early_segments(Flow& flow, uint8_t source_index, const DecodedPacket& packet,
                                             const PacketOrigin& origin, int64_t time_ns) {
+  const auto is_own = [&](const CandidateSegment& segment) { return segment.source_index == source_index; };
   while (flow.has_early_segments()) {
     std::vector<CandidateSegment>& segments = flow.extension->early_segments;
-    const bool is_early = source_index == segments.front().source_index;
     if (std::abs(time_ns - segments.front().time_ns) >= kMaxDirectionLagNs ||
         segments.size() >= kMaxEarlySegmentCount ||
-        flow.get_extension_bytes() > context_.get_settings().get_max_held_bytes() ||
-        (!is_early && answers_next_connection(flow, segments.front(), packet))) {
+        flow.get_extension_bytes() > context_.get_settings().get_max_held_bytes()) {
       release_early_segments(flow);
       continue;
     }
-    if (is_early) {
-      flow.last_packet_clock_ns = context_.get_clock_ns();
-      segments.push_back(CandidateSegment::copy_packet(packet, source_index, origin, time_ns));
-    } else {
-      track_packet(flow, source_index, packet, origin, time_ns);
+    switch (judge_beside_early_segments(flow, source_index, packet)) {
+      case EarlyVerdict::kOfWaitingConnection:
+        release_early_segments(flow, source_index ^ 1);
+        continue;
+      case EarlyVerdict::kOfCurrentConnection:
+        resolve_earlier_segments(flow, take_segments_if(segments, is_own), packet);
+        track_packet(flow, source_index, packet, origin, time_ns);
+        return true;
+      case EarlyVerdict::kOfOtherConnection:
+        flow.last_packet_clock_ns = context_.get_clock_ns();
+        segments.push_back(CandidateSegment::copy_packet(packet, source_index, origin, time_ns));
+        return true;
     }
-    return true;
   }
   return false;
 }
 
-void FlowTracker::release_early_segments(Flow& flow) {
+void FlowTracker::release_early_segments(Flow& flow, std::optional<uint8_t> source_index) {
   std::vector<CandidateSegment> segments = std::exchange(flow.extension->early_segments, {});
-  const CandidateSegment& first = segments.front();
+  const auto first = std::ranges::find(segments, source_index.value_or(segments.front().source_index),
+                                       &CandidateSegment::source_index);
+  const uint8_t released_index = first->source_index;
   const uint64_t last_packet_clock_ns = flow.last_packet_clock_ns;
   resolve_candidates(flow, [](const CandidateSegment&) { return false; });
-  restart_flow(flow, first.source_index, first.decode_segment(), first.time_ns);
-  track_packet(flow, first.source_index, first.decode_segment(), first.origin, first.time_ns);
-  auto next = segments.begin() + 1;
+  restart_flow(flow, released_index, first->decode_segment(), first->time_ns);
+  track_packet(flow, released_index, first->decode_segment(), first->origin, first->time_ns);
+  // The other direction's segments go on waiting, before `kept_end`.
+  auto kept_end = first;
+  auto next = first + 1;
   for (; next != segments.end() && !flow.has_early_segments(); ++next) {
-    add_disputed_segment(flow, next->source_index, next->decode_segment(), next->origin, next->time_ns);
+    if (next->source_index == released_index) {
+      add_disputed_segment(flow, released_index, next->decode_segment(), next->origin, next->time_ns);
+    } else {
+      *kept_end++ = std::move(*next);
+    }
   }
-  // They belong to yet another connection.
-  std::move(next, segments.end(), std::back_inserter(flow.ensure_extension().early_segments));
+  if (kept_end != segments.begin()) {
+    resolve_candidates(flow, [&](const CandidateSegment& candidate) { return may_start_connection(flow, candidate); });
+  }
+  // These, and those from `next` on, belong to yet other connections. They are among the replayed ones, so they fit.
+  std::vector<CandidateSegment>& waiting = flow.ensure_extension().early_segments;
+  segments.erase(std::ranges::move(waiting, kept_end).out, next);
+  waiting = std::move(segments);
   flow.last_packet_clock_ns = flow.last_update_clock_ns = last_packet_clock_ns;
+}
+
+void FlowTracker::resolve_earlier_segments(Flow& flow, const std::vector<CandidateSegment>& segments,
+                                           const DecodedPacket& packet) {
+  auto own_start = segments.end();
+  while (own_start != segments.begin() &&
+         continues_segment(own_start[-1].decode_segment(),
+                           own_start == segments.end() ? packet : own_start->decode_segment())) {
+    --own_start;
+  }
+  if (own_start != segments.begin()) {
+    const CandidateSegment& first = segments.front();
+    // No flow has this index, even while one is outside the heap.
+    const auto index = static_cast<uint32_t>(timers_.size() + free_indexes_.size() + 1);
+    Flow earlier{
+        {.key = {flow.key.addresses, flow.key.transport, get_key_network(first.decode_segment())}, .index = index}};
+    start_flow(earlier, first.source_index, first.decode_segment(), first.time_ns);
+    for (const CandidateSegment& segment : std::span(segments.begin(), own_start)) {
+      add_disputed_segment(earlier, segment.source_index, segment.decode_segment(), segment.origin, segment.time_ns);
+    }
+    resolve_waiting_segments(earlier);
+    emit_flow_end(earlier, FlowEndReason::kTcpReuse);
+  }
+  for (const CandidateSegment& segment : std::span(own_start, segments.end())) {
+    track_packet(flow, segment.source_index, segment.decode_segment(), segment.origin, segment.time_ns);
+  }
+}
+
+void FlowTracker::resolve_waiting_segments(Flow& flow) {
+  const uint64_t last_packet_clock_ns = flow.last_packet_clock_ns;
+  while (flow.has_waiting_segments()) {
+    if (flow.has_early_segments()) {
+      release_early_segments(flow);
+    } else {
+      resolve_candidates(flow,
+                         [&](const CandidateSegment& candidate) { return starts_last_connection(flow, candidate); });
+    }
+    flow.last_packet_clock_ns = last_packet_clock_ns;
+  }
 }
 
 void FlowTracker::limit_early_segments() {
@@ -348,17 +418,8 @@ void FlowTracker::emit_flow_end(Flow& flow, FlowEndReason reason) {
 }
 
 void FlowTracker::remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason) {
-  while (flow->has_waiting_segments()) [[unlikely]] {
-    const uint64_t last_packet_clock_ns = flow->last_packet_clock_ns;
-    // A SYN that nothing contradicts is an attempt to connect.
-    const auto is_attempt = [&](const CandidateSegment& candidate) {
-      return is_initial_syn(candidate) &&
-             (flow->is_closed() || flow->counters.last_offset < candidate.origin.last_offset);
-    };
-    change_flow(*flow, [&] {
-      flow->has_early_segments() ? release_early_segments(*flow) : resolve_candidates(*flow, is_attempt);
-    });
-    flow->last_packet_clock_ns = last_packet_clock_ns;
+  if (flow->has_waiting_segments()) [[unlikely]] {
+    change_flow(*flow, [&] { resolve_waiting_segments(*flow); });
   }
   extension_bytes_ -= flow->get_extension_bytes();
   flows_.erase(*flow);

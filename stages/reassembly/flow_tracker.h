@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "eagerpipe/stream.h"
@@ -75,8 +76,13 @@ class FlowTracker {
   /// them.
   bool add_beside_early_segments(Flow& flow, uint8_t source_index, const DecodedPacket& packet,
                                  const PacketOrigin& origin, int64_t time_ns);
-  /// Starts the connection of the early segments.
-  void release_early_segments(Flow& flow);
+  /// Starts the next connection with the early segments of endpoint `source_index`, by default the first one's.
+  void release_early_segments(Flow& flow, std::optional<uint8_t> source_index = std::nullopt);
+  /// `segments` have waited in the direction of `packet`, which belongs to `flow`. Adds those that it continues to
+  /// `flow`. The others are of earlier connections that the other direction lacks, and become flows that end at once.
+  void resolve_earlier_segments(Flow& flow, const std::vector<CandidateSegment>& segments, const DecodedPacket& packet);
+  /// Precedes the end of `flow`, which then has the last connection.
+  void resolve_waiting_segments(Flow& flow);
   /// Releases the oldest early segments while memory is short.
   void limit_early_segments();
   /// Ends the connection of `flow`, and starts that of `packet` in its place.

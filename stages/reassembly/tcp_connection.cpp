@@ -29,14 +29,104 @@ std::optional<uint32_t> get_syn_acknowledgment_number(const Flow& flow) {
   return flow.extension ? flow.extension->syn_acknowledgment_number : std::nullopt;
 }
 
+bool has_sent_flag(const Flow& flow, Direction direction, uint8_t flag) {
+  return (flow.counters.directions[direction].tcp_flags & flag) != 0;
+}
+
+/// The sequence number after `packet`.
+uint32_t get_end_sequence(const DecodedPacket& packet) {
+  return get_data_sequence(packet) + packet.payload.get_size() + ((packet.tcp_flags & kFin) != 0 ? 1 : 0);
+}
+
+/// Whether `packet` has the form of the answer to a SYN for a closed port (RFC 9293, section 3.10.7.1).
+bool is_refusal(const DecodedPacket& packet) {
+  return (packet.tcp_flags & (kSyn | kRst | kAck)) == (kRst | kAck) && packet.sequence_number == 0 &&
+         packet.acknowledgment_number != 0;
+}
+
+bool has_finished_direction(const Flow& flow) {
+  return flow.tcp[kToServer].is_finished() || flow.tcp[kToClient].is_finished();
+}
+
+/// Whether a FIN or a RST has ended a direction, whose numbers then cannot advance.
+bool has_ended_direction(const Flow& flow) {
+  const auto ignores_own_reset = [&](Direction direction) {
+    return flow.tcp[direction].has_data_after_reset != 0 && has_sent_flag(flow, direction, kRst);
+  };
+  return has_finished_direction(flow) ||
+         (flow.is_reset != 0 && !ignores_own_reset(kToServer) && !ignores_own_reset(kToClient));
+}
+
+/// Whether `sequence_number` is shortly before the SYN that a SYN-ACK acknowledges with `acknowledgment_number`.
+bool precedes_acknowledged_syn(std::optional<uint32_t> acknowledgment_number, uint32_t sequence_number) {
+  return acknowledgment_number && *acknowledgment_number - sequence_number - 2 < kMaxSequenceDistance;
+}
+
+/// Whether `sequence_number` precedes the SYN of the direction, which the capture has or a SYN-ACK acknowledges.
+bool precedes_syn(const Flow& flow, Direction direction, uint32_t sequence_number) {
+  if (flow.tcp[direction].is_started == 0) {
+    const std::optional<uint32_t> number = get_syn_acknowledgment_number(flow);
+    return number && direction == kToServer && static_cast<int32_t>(sequence_number - *number) < -1;
+  }
+  return has_sent_flag(flow, direction, kSyn) &&
+         get_distance(flow, direction, sequence_number) + static_cast<int64_t>(flow.get_next_offset(direction)) < -1;
+}
+
+/// Whether the direction has a position, and `sequence_number` is none that it is known to have had.
+bool is_out_of_range(const Flow& flow, Direction direction, uint32_t sequence_number) {
+  const TcpDirection& tcp = flow.tcp[direction];
+  const int64_t lead_bytes = std::max<int64_t>(tcp.sent.lead_bytes, tcp.acknowledged.lead_bytes);
+  return has_position(flow, direction) && (get_unwrapped_distance(flow, direction, sequence_number) > lead_bytes + 1 ||
+                                           precedes_syn(flow, direction, sequence_number));
+}
+
+/// Whether the capture has only what precedes the client's acknowledgment of a SYN-ACK, or a refusal.
+bool has_only_handshake(const Flow& flow) {
+  const uint8_t client_flags = flow.counters.directions[kToServer].tcp_flags;
+  const bool has_start = flow.has_packets(kToServer) ? (client_flags & (kSyn | kAck)) == kSyn
+                                                     : get_syn_acknowledgment_number(flow).has_value();
+  return has_start && !flow.has_received_data(kToClient) && flow.tcp[kToServer].acknowledged.lead_bytes == 0;
+}
+
+/// Whether the numbers of `packet`, which has the ACK flag, contradict the start or the end of the connection. Loss
+/// explains that less well than it does a deviation in between.
+bool contradicts_start_or_end(const Flow& flow, Direction direction, const DecodedPacket& packet) {
+  const Direction opposite = get_opposite(direction);
+  // A lagging direction's earlier connection has the numbers before those of the handshake.
+  if (flow.tcp[direction].is_started == 0 &&
+      (precedes_syn(flow, opposite, packet.acknowledgment_number) ||
+       precedes_acknowledged_syn(get_syn_acknowledgment_number(flow), packet.sequence_number))) {
+    return true;
+  }
+  const bool has_ended = has_ended_direction(flow);
+  const bool is_attempt = has_only_handshake(flow);
+  if (!has_ended && !is_attempt) [[likely]] {
+    return false;
+  }
+  // A proxy's FIN can be a segment behind, data can be in flight beside a RST, and an attempt may have succeeded.
+  constexpr int64_t kSegmentBytes = 1460;
+  const int64_t max_lost_bytes = has_finished_direction(flow) ? kSegmentBytes
+                                 : has_ended                  ? kUnscaledWindowBytes
+                                                              : kMaxSequenceDistance;
+  const auto is_foreign = [&](Direction sender, uint32_t number) {
+    return has_position(flow, sender)
+               ? is_out_of_range(flow, sender, number) && get_deviation(flow, sender, number) > max_lost_bytes
+               : is_attempt && sender == kToClient;
+  };
+  // A fast sender's next connection can start within the numbers that it has had.
+  const bool has_earlier_acknowledgment =
+      flow.tcp[direction].is_finished() && get_distance(flow, opposite, packet.acknowledgment_number) < -kSegmentBytes;
+  return is_foreign(direction, packet.sequence_number) &&
+         (has_earlier_acknowledgment || is_foreign(opposite, packet.acknowledgment_number));
+}
+
 /// Whether `packet` has the SYN flag and would start its direction, but is not of one handshake with the peer's.
 bool contradicts_handshake(const Flow& flow, Direction direction, const DecodedPacket& packet) {
   if ((packet.tcp_flags & kSyn) == 0 || flow.tcp[direction].is_started != 0) {
     return false;
   }
   if ((packet.tcp_flags & kAck) != 0) {
-    return (flow.counters.directions[get_opposite(direction)].tcp_flags & kSyn) != 0 &&
-           !answers_own_syn(flow, direction, packet);
+    return has_sent_flag(flow, get_opposite(direction), kSyn) && !answers_own_syn(flow, direction, packet);
   }
   const std::optional<uint32_t> number = get_syn_acknowledgment_number(flow);
   return number && *number - get_data_sequence(packet) > packet.payload.get_size();
@@ -50,9 +140,9 @@ bool is_acknowledged_syn(const Flow& flow, Direction direction, const DecodedPac
     return has_position(flow, direction) && tcp.base_sequence - get_data_sequence(packet) <= kMaxSequenceDistance &&
            !contradicts_handshake(flow, direction, packet);
   }
-  // It is a copy of the first SYN, and the data that the peer has acknowledged is still to come.
+  // It is a copy of the first SYN, and what the peer has acknowledged or answered is still to come.
   return (sent.tcp_flags & kAck) == 0 && tcp.base_sequence == get_data_sequence(packet) &&
-         tcp.acknowledged.lead_bytes > 0;
+         (tcp.acknowledged.lead_bytes > 0 || flow.has_received_data(get_opposite(direction)));
 }
 
 /// Whether a buffered segment starts at most kMaxSequenceDistance after `distance` from the direction's next byte.
@@ -64,6 +154,41 @@ bool precedes_buffered_segment(const Flow& flow, Direction direction, int64_t di
   const auto& segments = flow.out_of_order[direction]->get_segments();
   const auto next = segments.lower_bound(offset);
   return next != segments.end() && next->first - offset <= kMaxSequenceDistance;
+}
+
+/// Whether one of two segments of opposite directions acknowledges a number of the other.
+bool are_of_one_connection(const DecodedPacket& left, const DecodedPacket& right) {
+  const auto acknowledges = [](const DecodedPacket& packet, const DecodedPacket& other) {
+    return (packet.tcp_flags & kAck) != 0 && !is_refusal(other) &&
+           (packet.acknowledgment_number == get_data_sequence(other) ||
+            packet.acknowledgment_number == get_end_sequence(other));
+  };
+  return acknowledges(left, right) || acknowledges(right, left);
+}
+
+/// Whether `packet` fits the next connection of `flow`, whose other endpoint has sent `first`, better than the current
+/// one.
+bool answers_next_connection(const Flow& flow, const CandidateSegment& first, const DecodedPacket& packet) {
+  const Direction leading_direction = flow.get_direction(first.source_index);
+  const DecodedPacket leading = first.decode_segment();
+  const bool has_acknowledgment = (packet.tcp_flags & kAck) != 0;
+  const int64_t distance = static_cast<int32_t>(packet.acknowledgment_number - get_data_sequence(leading));
+  // If both connections have the same numbers, the order in the capture decides.
+  const Direction direction = get_opposite(leading_direction);
+  if ((packet.tcp_flags & kSyn) != 0) {
+    const bool repeats_syn = !has_acknowledgment && flow.tcp[direction].is_started != 0 &&
+                             leading.acknowledgment_number != get_data_sequence(packet);
+    return (has_acknowledgment && distance == 0) ||
+           classify_segment(flow, direction, packet) != SegmentClass::kCurrentConnection ||
+           !(repeats_syn || answers_own_syn(flow, direction, packet) || is_acknowledged_syn(flow, direction, packet));
+  }
+  // A fast sender's next connection can start within the numbers that this one still acknowledges.
+  const bool continues_direction =
+      flow.tcp[direction].is_started != 0 && get_deviation(flow, direction, packet.sequence_number) == 0;
+  const bool precedes_handshake = (leading.tcp_flags & (kSyn | kAck)) == (kSyn | kAck) &&
+                                  precedes_acknowledged_syn(leading.acknowledgment_number, packet.sequence_number);
+  return has_acknowledgment && !continues_direction && !precedes_handshake &&
+         std::abs(distance) <= get_deviation(flow, leading_direction, packet.acknowledgment_number);
 }
 
 }  // namespace
@@ -101,7 +226,7 @@ SegmentClass classify_segment(const Flow& flow, Direction direction, const Decod
         has_position(flow, direction) && has_position(flow, opposite) &&
         std::max<uint32_t>(get_distance(flow, direction, packet.sequence_number),
                            get_distance(flow, opposite, packet.acknowledgment_number)) >= kMaxWindowBytes;
-    return is_foreign ? kCandidate : kCurrentConnection;
+    return is_foreign || contradicts_start_or_end(flow, direction, packet) ? kCandidate : kCurrentConnection;
   }
   const TcpDirection& tcp = flow.tcp[direction];
   if ((flags & (kSyn | kRst)) != kSyn) {
@@ -109,7 +234,12 @@ SegmentClass classify_segment(const Flow& flow, Direction direction, const Decod
     const bool refuses_another_syn = flags == (kRst | kAck) && has_only_refused &&
                                      flow.get_next_offset(get_opposite(direction)) == 0 &&
                                      get_deviation(flow, get_opposite(direction), packet.acknowledgment_number) > 1;
-    return refuses_another_syn ? kNewConnection : kCurrentConnection;
+    if (refuses_another_syn) {
+      return kNewConnection;
+    }
+    const bool is_foreign = is_refusal(packet) && (tcp.is_started == 0 || get_deviation(flow, direction, 0) > 0) &&
+                            is_out_of_range(flow, get_opposite(direction), packet.acknowledgment_number);
+    return is_foreign ? kCandidate : kCurrentConnection;
   }
   const bool has_other_start = tcp.is_started != 0 && tcp.base_sequence != get_data_sequence(packet);
   if (flow.is_closed() &&
@@ -128,12 +258,26 @@ CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candi
   const bool is_reply = direction != held_direction;
   const bool is_current = classify_segment(flow, direction, packet) == SegmentClass::kCurrentConnection;
   if (is_reply && !is_current && (packet.tcp_flags & (kSyn | kAck)) == kSyn &&
-      (held.tcp_flags & (kSyn | kAck)) == (kSyn | kAck) && held.acknowledgment_number == get_data_sequence(packet)) {
+      ((held.tcp_flags & (kSyn | kAck)) == (kSyn | kAck) || is_refusal(held)) &&
+      held.acknowledgment_number == get_data_sequence(packet)) {
     return kConfirmed;
   }
   // The old connection's close can lag behind the first copy of the next SYN.
   if (!is_reply && flow.is_closed() && (packet.tcp_flags & (kSyn | kAck)) == kSyn &&
       (held.tcp_flags & (kSyn | kAck)) == kSyn && packet.sequence_number == held.sequence_number) {
+    return kConfirmed;
+  }
+  const bool is_syn = (held.tcp_flags & kSyn) != 0;
+  // The client resets what a host with an earlier connection has answered to its SYN (RFC 9293, section 3.5.1).
+  if (is_reply && (packet.tcp_flags & kRst) != 0 && (held.tcp_flags & kAck) != 0 && !flow.has_packets(held_direction) &&
+      packet.sequence_number == held.acknowledgment_number) {
+    return kRejected;
+  }
+  // Stray segments come in runs, so their sender confirms them only if the flow expects none of its own.
+  const bool is_direction_idle =
+      has_ended_direction(flow) || has_only_handshake(flow) || !flow.has_packets(held_direction);
+  if (!is_reply && !is_syn && is_direction_idle && continues_segment(held, packet) &&
+      (get_end_sequence(packet) != held.sequence_number || (packet.tcp_flags & kRst) != 0)) {
     return kConfirmed;
   }
   if (is_reply ? (packet.tcp_flags & kAck) == 0 : (packet.tcp_flags & kSyn) != 0) {
@@ -148,39 +292,92 @@ CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candi
     return kRejected;
   }
   const int64_t deviation = get_deviation(flow, held_direction, number);
-  const bool is_syn = (held.tcp_flags & kSyn) != 0;
-  if (is_syn && distance >= (is_reply ? 0 : -1) && std::cmp_less_equal(distance, held.payload.get_size()) &&
-      (deviation > 0 || !is_current)) {
+  if ((is_syn || (is_reply && !is_current)) && distance >= (is_reply ? 0 : -1) &&
+      std::cmp_less_equal(distance, held.payload.get_size()) && (deviation > 0 || !is_current)) {
+    return kConfirmed;
+  }
+  // The capture may lack the first segments after the SYN.
+  const bool precedes_handshake = is_reply && (held.tcp_flags & kAck) != 0 &&
+                                  precedes_acknowledged_syn(held.acknowledgment_number, packet.sequence_number);
+  if (is_syn && !precedes_handshake && distance >= 0 && distance < std::min(deviation, kUnscaledWindowBytes)) {
     return kConfirmed;
   }
   if (deviation <= kMaxSequenceDistance) {
-    const bool may_lag = is_reply && is_syn && !answers_own_syn(flow, held_direction, held) &&
+    const bool may_lag = is_reply &&
+                         (may_start_connection(flow, candidate) || (!is_syn && has_ended_direction(flow))) &&
                          std::abs(time_ns - candidate.time_ns) < kMaxDirectionLagNs;
     return is_current && (packet.tcp_flags & kSyn) == 0 && !may_lag ? kRejected : kUndecided;
   }
-  // Stray segments come in runs, so only a reply confirms one.
   return std::abs(distance) <= kMaxSequenceDistance && (is_syn || (is_reply && !is_current)) ? kConfirmed : kUndecided;
 }
 
-bool answers_next_connection(const Flow& flow, const CandidateSegment& first, const DecodedPacket& packet) {
-  const Direction leading_direction = flow.get_direction(first.source_index);
-  const bool has_acknowledgment = (packet.tcp_flags & kAck) != 0;
-  const int64_t distance =
-      static_cast<int32_t>(packet.acknowledgment_number - get_data_sequence(first.decode_segment()));
-  // If both connections have the same numbers, the order in the capture decides.
-  const Direction direction = get_opposite(leading_direction);
+bool may_start_connection(const Flow& flow, const CandidateSegment& candidate) {
+  const DecodedPacket packet = candidate.decode_segment();
   if ((packet.tcp_flags & kSyn) != 0) {
-    const bool repeats_syn = !has_acknowledgment && flow.tcp[direction].is_started != 0 &&
-                             first.decode_segment().acknowledgment_number != get_data_sequence(packet);
-    return (has_acknowledgment && distance == 0) ||
-           classify_segment(flow, direction, packet) != SegmentClass::kCurrentConnection ||
-           !(repeats_syn || answers_own_syn(flow, direction, packet) || is_acknowledged_syn(flow, direction, packet));
+    return !answers_own_syn(flow, flow.get_direction(candidate.source_index), packet);
   }
-  // A fast sender's next connection can start within the numbers that this one still acknowledges.
-  const bool continues_direction =
-      flow.tcp[direction].is_started != 0 && get_deviation(flow, direction, packet.sequence_number) == 0;
-  return has_acknowledgment && !continues_direction &&
-         std::abs(distance) <= get_deviation(flow, leading_direction, packet.acknowledgment_number);
+  return is_refusal(packet) || (packet.payload.get_size() > 0 && has_ended_direction(flow));
+}
+
+bool starts_last_connection(const Flow& flow, const CandidateSegment& candidate) {
+  return may_start_connection(flow, candidate) &&
+         (has_ended_direction(flow) || flow.counters.last_offset < candidate.origin.last_offset ||
+          is_refusal(candidate.decode_segment()));
+}
+
+bool is_failed_attempt(const Flow& flow, const CandidateSegment& candidate) {
+  const DecodedPacket packet = candidate.decode_segment();
+  return flow.get_direction(candidate.source_index) == kToServer ? (packet.tcp_flags & (kSyn | kAck)) == kSyn
+                                                                 : is_refusal(packet);
+}
+
+bool continues_segment(const DecodedPacket& previous, const DecodedPacket& packet) {
+  if ((packet.tcp_flags & kSyn) != 0) {
+    return (previous.tcp_flags & kSyn) != 0 && previous.sequence_number == packet.sequence_number;
+  }
+  return (previous.tcp_flags & kRst) == 0 && packet.sequence_number == get_end_sequence(previous);
+}
+
+bool starts_missing_direction(const Flow& flow, Direction direction, const DecodedPacket& packet) {
+  const Direction opposite = get_opposite(direction);
+  if (flow.has_packets(direction) || classify_segment(flow, direction, packet) != SegmentClass::kCurrentConnection) {
+    return false;
+  }
+  if ((packet.tcp_flags & kSyn) != 0) {
+    return (packet.tcp_flags & kAck) != 0 ? answers_own_syn(flow, direction, packet)
+                                          : is_acknowledged_syn(flow, direction, packet);
+  }
+  return (packet.tcp_flags & kAck) != 0 && flow.tcp[opposite].is_started != 0 &&
+         !is_out_of_range(flow, opposite, packet.acknowledgment_number);
+}
+
+EarlyVerdict judge_beside_early_segments(const Flow& flow, uint8_t source_index, const DecodedPacket& packet) {
+  using enum EarlyVerdict;
+  const std::vector<CandidateSegment>& segments = flow.extension->early_segments;
+  const Direction direction = flow.get_direction(source_index);
+  const auto first = std::ranges::find(segments, source_index ^ 1, &CandidateSegment::source_index);
+  const bool is_next = first != segments.end() && answers_next_connection(flow, *first, packet);
+  const bool has_own_segments =
+      std::ranges::find(segments, source_index, &CandidateSegment::source_index) != segments.end();
+  const bool may_be_current =
+      !is_next && (has_own_segments ? starts_missing_direction(flow, direction, packet)
+                                    : classify_segment(flow, direction, packet) == SegmentClass::kCurrentConnection);
+  const bool has_acknowledgment = (packet.tcp_flags & kAck) != 0;
+  if (may_be_current &&
+      !(has_acknowledgment && is_out_of_range(flow, get_opposite(direction), packet.acknowledgment_number))) {
+    return kOfCurrentConnection;
+  }
+  // The capture may lack the segments that it acknowledges.
+  if (is_next && !has_own_segments && (packet.tcp_flags & (kSyn | kRst)) == 0 &&
+      packet.acknowledgment_number - get_data_sequence(first->decode_segment()) <= kMaxSequenceDistance) {
+    return kOfWaitingConnection;
+  }
+  if (std::any_of(first, segments.end(), [&](const CandidateSegment& segment) {
+        return segment.source_index != source_index && are_of_one_connection(segment.decode_segment(), packet);
+      })) {
+    return kOfWaitingConnection;
+  }
+  return may_be_current ? kOfCurrentConnection : kOfOtherConnection;
 }
 
 /// A SYN fixes the start. Without a SYN, the start is the first segment's, unless that segment was reordered, was a
@@ -230,6 +427,9 @@ void record_reset(Flow& flow, Direction direction, const DecodedPacket& packet) 
   const TcpDirection& tcp = flow.tcp[direction];
   if (TcpDirection& peer = flow.tcp[get_opposite(direction)]; peer.is_started == 0 && (packet.tcp_flags & kAck) != 0) {
     peer.base_sequence = packet.acknowledgment_number;
+    if (tcp.is_started == 0 && is_refusal(packet)) {
+      flow.ensure_extension().syn_acknowledgment_number = packet.acknowledgment_number;
+    }
   }
   // A RST that answers a segment has that segment's acknowledgment number, which can be a window behind.
   const int64_t distance = get_unwrapped_distance(flow, direction, packet.sequence_number);
@@ -244,12 +444,6 @@ void record_reset(Flow& flow, Direction direction, const DecodedPacket& packet) 
 bool record_acknowledgment(Flow& flow, Direction sender, const DecodedPacket& packet) {
   const Direction direction = get_opposite(sender);
   TcpDirection& tcp = flow.tcp[direction];
-  // A lagging client's earlier connection has the numbers before those that the SYN-ACK acknowledges.
-  if (const std::optional<uint32_t> number = get_syn_acknowledgment_number(flow);
-      number && flow.tcp[sender].is_started == 0 && *number - packet.sequence_number - 2 < kMaxSequenceDistance)
-      [[unlikely]] {
-    return false;
-  }
   if (tcp.is_started == 0) [[unlikely]] {
     tcp.base_sequence = packet.acknowledgment_number;
     if ((packet.tcp_flags & kSyn) != 0) {

@@ -45,9 +45,31 @@ enum class CandidateVerdict : uint8_t { kUndecided, kRejected, kConfirmed };
 CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candidate, Direction direction,
                                  const DecodedPacket& packet, int64_t time_ns);
 
-/// Whether `packet` belongs to the next connection of `flow`, whose other endpoint has sent `first`, and not to the
-/// current one.
-bool answers_next_connection(const Flow& flow, const CandidateSegment& first, const DecodedPacket& packet);
+/// Whether `candidate` is a connection of its own, unless that of `flow` continues.
+bool may_start_connection(const Flow& flow, const CandidateSegment& candidate);
+
+/// The same for a flow that ends.
+bool starts_last_connection(const Flow& flow, const CandidateSegment& candidate);
+
+/// Whether `candidate` is the client's SYN or the server's refusal, which need no further segment to be a connection.
+bool is_failed_attempt(const Flow& flow, const CandidateSegment& candidate);
+
+/// Whether `packet` directly follows `previous`, of the same direction, or repeats its SYN.
+bool continues_segment(const DecodedPacket& previous, const DecodedPacket& packet);
+
+/// Whether `packet` is the first of its direction in `flow`, and fits the numbers of the other direction.
+bool starts_missing_direction(const Flow& flow, Direction direction, const DecodedPacket& packet);
+
+enum class EarlyVerdict : uint8_t {
+  kOfCurrentConnection,
+  /// The other direction's early segments have reached its connection.
+  kOfWaitingConnection,
+  /// The other direction has skipped its connection, or has yet to reach it.
+  kOfOtherConnection,
+};
+
+/// `flow` has early segments, and its endpoint `source_index` has sent `packet`.
+EarlyVerdict judge_beside_early_segments(const Flow& flow, uint8_t source_index, const DecodedPacket& packet);
 
 /// Until the direction has data, sets the sequence number of its offset 0. Returns false for a keep-alive
 /// before that.

@@ -21,6 +21,13 @@ std::string make_headers(uint32_t stream_id, const std::string& block) {
 std::string make_get(uint32_t stream_id, const std::string& path) {
   return make_headers(stream_id, "\x82" + make_hpack_field(4, path));
 }
+/// Starts a flow with both prefaces, and returns its index.
+uint32_t start_connection(RecordScript& script) {
+  const uint32_t flow = script.start_flow(make_identity(kTcp, 80));
+  script.add_payload(flow, kToServer, make_preface());
+  script.add_payload(flow, kToClient, make_settings());
+  return flow;
+}
 
 // The requests of RFC 7541, appendix C.4, have Huffman codes and use the dynamic table, which snapshots must keep.
 TEST(Http2, PairsStreamsWhoseResponsesComeInAnyOrder) {
@@ -173,9 +180,7 @@ TEST(Http2, HasStatusesThroughAProxy) {
 TEST(Http2, ResetsAfterCompleteResponsesDoNotFillTheBuffer) {
   constexpr uint32_t kStreamCount = 400;
   RecordScript script;
-  const uint32_t flow = script.start_flow(make_identity(kTcp, 80));
-  script.add_payload(flow, kToServer, make_preface());
-  script.add_payload(flow, kToClient, make_settings());
+  const uint32_t flow = start_connection(script);
   for (uint32_t stream_id = 1; stream_id < 2 * kStreamCount; stream_id += 2) {
     script.add_payload(flow, kToServer, make_get(stream_id, "/"));
     script.add_payload(flow, kToClient,
@@ -191,9 +196,7 @@ TEST(Http2, CancelledRequestsDoNotFillTheBuffer) {
   constexpr uint32_t kStreamCount = 2000;
   for (const Direction direction : {kToServer, kToClient}) {
     RecordScript script;
-    const uint32_t flow = script.start_flow(make_identity(kTcp, 80));
-    script.add_payload(flow, kToServer, make_preface());
-    script.add_payload(flow, kToClient, make_settings());
+    const uint32_t flow = start_connection(script);
     for (uint32_t stream_id = 1; stream_id < 2 * kStreamCount; stream_id += 2) {
       script.add_payload(flow, kToServer, make_get(stream_id, "/"));
       if (stream_id + 1 == 2 * kStreamCount && direction == kToClient) {

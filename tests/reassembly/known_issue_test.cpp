@@ -1,7 +1,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "tests/reassembly/reassembly_report.h"
+#include "tests/reassembly/connection_builder.h"
 
 namespace eagerpipe::testing {
 namespace {
@@ -39,6 +39,15 @@ TEST(KnownIssue, LagOfAMinuteOnReusedPortsMovesNoPacketToTheNextFlow) {
       .add(make_tcp_frame(kToClient, kSyn | kAck, 9000, "", 1001));
   const uint64_t reply_count = reassemble(pcap.bytes).flows.at(0).counters.directions[kToClient].packet_count;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 1), "reply_count");
+}
+
+// Until the server's packets come, the capture equals that of one connection with a loss.
+TEST(KnownIssue, LostSynAfterAnUnseenResetStartsANewFlow) {
+  const auto frames = join_connections(Connection().exchange_messages().send_segment(kToClient, "", kRst | kAck),
+                                       Connection(700'000, 800'000).exchange_messages(), 1);
+  const std::string payload =
+      reassemble_frames(delay_direction(frames, kToClient, frames.size())).flows.at(0).payloads[kToServer];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(payload, "ask"), "payload");
 }
 
 TEST(KnownIssue, AlignedCutWithoutAPauseCostsNoPacketOfTheNextFile) {

@@ -1,10 +1,8 @@
 #include "stages/reassembly/tcp_connection.h"
 
-#include <ranges>
-
 #include <gmock/gmock.h>
 
-#include "tests/reassembly/reassembly_report.h"
+#include "tests/reassembly/connection_builder.h"
 
 namespace eagerpipe::testing {
 namespace {
@@ -12,55 +10,6 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::Pair;
-
-/// Builds the frames of one connection.
-struct Connection {
-  explicit Connection(uint32_t client_number = 1000, uint32_t server_number = 9000)
-      : next_numbers{client_number, server_number} {
-    send_segment(kToServer, "", kSyn).send_segment(kToClient, "", kSyn | kAck).send_segment(kToServer, "");
-  }
-
-  Connection& send_segment(Direction direction, const std::string& payload, uint8_t flags = kAck) {
-    frames.push_back(make_tcp_frame(direction, flags, next_numbers[direction], payload, next_numbers[direction ^ 1]));
-    next_numbers[direction] += payload.size() + ((flags & (kSyn | kFin)) != 0 ? 1 : 0);
-    numbers_after_frames.push_back(next_numbers);
-    return *this;
-  }
-
-  Connection& exchange_messages() {
-    return send_segment(kToServer, "ask").send_segment(kToClient, "reply").send_segment(kToServer, "");
-  }
-
-  Connection& close_connection() {
-    return send_segment(kToServer, "", kFin | kAck)
-        .send_segment(kToClient, "", kFin | kAck)
-        .send_segment(kToServer, "");
-  }
-
-  std::array<uint32_t, 2> next_numbers;
-  std::vector<std::string> frames;
-  std::vector<std::array<uint32_t, 2>> numbers_after_frames;
-};
-
-/// A pause of 45 s precedes the frame `pause_index`.
-ReassemblyReport reassemble_frames(const std::vector<std::string>& frames, size_t pause_index = SIZE_MAX) {
-  PcapBuilder pcap;
-  for (size_t index = 0; index < frames.size(); ++index) {
-    pcap.advance(index == pause_index ? 45 : 0).add(frames[index]);
-  }
-  return reassemble(pcap.bytes);
-}
-
-/// Each flow's two payloads, and the sum of its gaps.
-std::vector<std::string> describe_flows(const ReassemblyReport& report) {
-  std::vector<std::string> descriptions;
-  for (const ReportedFlow& flow : report.flows) {
-    const auto& [client, server] = flow.counters.directions;
-    descriptions.push_back(flow.payloads[kToServer] + "|" + flow.payloads[kToClient] + "|" +
-                           std::to_string(client.gap_bytes + server.gap_bytes));
-  }
-  return descriptions;
-}
 
 TEST(TcpConnection, AcknowledgmentOfAnEarlierConnectionIsNoGap) {
   for (const uint32_t number : {5000, 400'000'000}) {
@@ -161,26 +110,11 @@ TEST(TcpConnection, StraySynBeforeThePeersSegmentsGivesNoIntervalOfZero) {
 
 TEST(TcpConnection, ReusedPortsOfAnOpenFlowStartANewOne) {
   for (const ptrdiff_t missed_count : {0, 1, 2, 3}) {
-    std::vector<std::string> frames = Connection().exchange_messages().frames;
-    const Connection second = Connection(0x90000000, 0x20000000).exchange_messages();
-    frames.insert(frames.end(), second.frames.begin() + missed_count, second.frames.end());
-    const auto report = reassemble_frames(frames);
+    const auto report = reassemble_frames(
+        join_connections(Connection().exchange_messages(), start_next_connection().exchange_messages(), missed_count));
     EXPECT_THAT(describe_flows(report), ElementsAre("ask|reply|0", "ask|reply|0")) << missed_count;
     EXPECT_EQ(report.flows.at(0).counters.directions[kToServer].packet_count, 4);
   }
-}
-
-/// Moves each frame of `direction` behind the other direction's frames among the next `lag_count`.
-std::vector<std::string> delay_direction(const std::vector<std::string>& frames, Direction direction,
-                                         size_t lag_count) {
-  constexpr size_t kSourceHostOffset = 29;
-  std::multimap<size_t, std::string> frames_by_index;
-  for (size_t index = 0; index < frames.size(); ++index) {
-    const bool is_delayed = frames[index][kSourceHostOffset] == 1 + direction;
-    frames_by_index.emplace(2 * index + (is_delayed ? 2 * lag_count + 1 : 0), frames[index]);
-  }
-  const auto delayed_frames = std::views::values(frames_by_index);
-  return {delayed_frames.begin(), delayed_frames.end()};
 }
 
 TEST(TcpConnection, LaggingDirectionChangesNoConnectionOnReusedPorts) {
@@ -265,11 +199,9 @@ TEST(TcpConnection, LaggingCopyOfASynBelongsToAConnectionThatIsAlreadyReset) {
 }
 
 TEST(TcpConnection, UnansweredSynOnReusedPortsHasItsOwnTimeout) {
-  std::vector<std::string> frames = Connection().exchange_messages().close_connection().frames;
-  const size_t pause_index = frames.size() + 1;
-  const Connection second = Connection(0x90000000, 0x20000000).exchange_messages();
-  frames.insert(frames.end(), second.frames.begin(), second.frames.end());
-  const auto report = reassemble_frames(frames, pause_index);
+  const Connection first = Connection().exchange_messages().close_connection();
+  const auto report =
+      reassemble_frames(join_connections(first, start_next_connection().exchange_messages()), first.frames.size() + 1);
   EXPECT_THAT(describe_flows(report), ElementsAre("ask|reply|0", "ask|reply|0"));
   EXPECT_EQ(report.flows.at(0).reason, FlowEndReason::kTcpReuse);
 }
@@ -297,7 +229,7 @@ TEST(TcpConnection, KeepAlivesAtTheStartOfACaptureAreNoPayloadOrGap) {
 }
 
 TEST(TcpConnection, KeepAliveAtTheStartOfACaptureBelongsToItsOwnConnection) {
-  const std::vector<std::string> next_frames = Connection(0x90000000, 0x20000000).exchange_messages().frames;
+  const std::vector<std::string> next_frames = start_next_connection().exchange_messages().frames;
   for (const std::string& payload : {make_zeros(1), make_zeros(6)}) {
     for (const size_t lag_count : {0, 3}) {
       std::vector<std::string> frames = delay_direction(
@@ -322,7 +254,7 @@ TEST(TcpConnection, KeepAliveConfirmsTheSynBeforeIt) {
 }
 
 TEST(TcpConnection, LaggingSynJoinsItsRefusal) {
-  std::vector<std::string> frames = Connection(0x90000000, 0x20000000).exchange_messages().frames;
+  std::vector<std::string> frames = start_next_connection().exchange_messages().frames;
   frames.insert(frames.begin(),
                 {make_tcp_frame(kToServer, kSyn, 1000), make_tcp_frame(kToClient, kRst | kAck, 0, "", 1001)});
   for (const size_t lag_count : {1, 3}) {
@@ -365,9 +297,7 @@ TEST(TcpConnection, LaggingDirectionKeepsItsConnectionIfTheNextOneStartsWithinIt
   for (int index = 0; index < 4; ++index) {
     first.exchange_messages();
   }
-  std::vector<std::string> frames = first.close_connection().frames;
-  const Connection second = Connection(5000, 9004).exchange_messages();
-  frames.insert(frames.end(), second.frames.begin(), second.frames.end());
+  const auto frames = join_connections(first.close_connection(), Connection(5000, 9004).exchange_messages());
   EXPECT_THAT(describe_flows(reassemble_frames(delay_direction(frames, kToServer, frames.size()))),
               ElementsAre("askaskaskask|replyreplyreplyreply|0", "ask|reply|0"));
 }
@@ -465,9 +395,8 @@ TEST(TcpConnection, LongLagOnReusedPortsMovesNoPacketToTheNextFlow) {
 }
 
 TEST(TcpConnection, LagOfSecondsChangesNoConnectionOnReusedPorts) {
-  std::vector<std::string> frames = Connection().exchange_messages().close_connection().frames;
-  const Connection second = Connection(0x90000000, 0x20000000).exchange_messages().exchange_messages();
-  frames.insert(frames.end(), second.frames.begin(), second.frames.end());
+  const auto frames = join_connections(Connection().exchange_messages().close_connection(),
+                                       start_next_connection().exchange_messages().exchange_messages());
   for (const Direction direction : {kToServer, kToClient}) {
     for (size_t lag_count = 1; lag_count < frames.size(); ++lag_count) {
       PcapBuilder pcap;
@@ -507,19 +436,10 @@ TEST(TcpConnection, TinyFirstSegmentsWithoutASynLoseNoByte) {
   }
 }
 
-std::vector<uint64_t> list_packet_counts(const std::vector<std::string>& frames) {
-  std::vector<uint64_t> counts;
-  for (const ReportedFlow& flow : reassemble_frames(frames).flows) {
-    counts.push_back(flow.counters.directions[kToServer].packet_count +
-                     flow.counters.directions[kToClient].packet_count);
-  }
-  return counts;
-}
-
 TEST(TcpConnection, RepeatedSynsStayInTheirConnectionsIfADirectionLags) {
   std::vector<std::string> frames;
-  for (Connection connection : {Connection().send_segment(kToClient, "", kRst | kAck),
-                                Connection(0x90000000, 0x20000000).exchange_messages()}) {
+  for (Connection connection :
+       {Connection().send_segment(kToClient, "", kRst | kAck), start_next_connection().exchange_messages()}) {
     frames.push_back(connection.frames.front());
     frames.insert(frames.end(), connection.frames.begin(), connection.frames.end());
   }
