@@ -1,14 +1,46 @@
-# UT7: a file that is overwritten in place repeats or loses packets if its old end is unknown (open)
+# UT7: a file that was overwritten in place repeated or lost packets if its old end was unknown
 
 **Found by** a model tester.
 
-**Symptom.** A ring of one file that wraps without a pause repeated each cycle. A tap that started within a cycle missed the rest of it, with exit status 0. The first cycle
-after an upgrade from 0.2.0 was repeated.
+**Symptom.** A ring of one file that wrapped without a pause repeated each cycle, or lost the end of each with exit status 0. A tap that started within a cycle missed the rest of it.
 
-**Cause.** [The old rest](bug-rb10-in-place-ring-within-a-microsecond.md) is recognized by the end that the ledger has, and these have none. The rest is then sent as a part
-of the new capture, and a later write between the first and the last 4,096 bytes is not noticed.
+**Cause.** [The old rest](bug-rb10-in-place-ring-within-a-microsecond.md) was recognized only by the end that the ledger has. A later write between the first and the last
+4,096 bytes was not noticed. Packets that the old capture got after the last read were excluded with it.
 
-**Not fixed.** At the first read, such a file has the bytes of two captures that were concatenated out of order, which must be sent whole. So the old rest cannot be excluded. The loss
-could be avoided by comparing the whole file whenever it changes without growing, which would repeat the cycle instead. That was found too late to be built and tested.
+**Fix.**
 
-**Test.** `test_ring_that_is_first_read_within_a_cycle`, expected to fail.
+- A file that is modified without growing is compared whole. That alone ends the silent loss, but repeats the whole file at each write.
+- At its first read such a file looks like two captures that were concatenated out of order, and is sent whole. The fingerprint marks its last packet that is not earlier than
+  the first. If the file later changes before its end, the earlier packets are excluded, and sending continues from that mark.
+- Packets between the times of the previous capture and of the new one are sent as a capture of their own. If the new one has overwritten some, the exit status is 1.
+
+**The model.** Three earlier fixes here each caused the next bug, so tests/tap/in_place_model.cpp came first. It runs the directory input against a seeded writer: pcap and pcapng,
+preallocation, truncation, pauses at any byte, changing headers, reordered packets, clock steps, restarts. Seeds 0 to 5,999, with this fix and those of VT5 and VT6:
+
+| Seeds (packets) with | Before | After |
+| --- | --- | --- |
+| Repeats | 2,744 (418,639) | 456 (57,214) |
+| The same, of 2,333 with a monotonic clock and a read at each cycle's end | 489 | 0 |
+| Packets that mix two cycles' bytes | 1,597 (5,186) | 1,258 (2,699) |
+| Undelivered packets that were whole at some pause | 2,899 (17,226) | 2,456 (9,288) |
+| More of those than the drop count, without exit status 1 | 296 (5,593) | 43 (1,129) |
+| False drops | 2,694 (6,716) | 1,555 (3,114) |
+
+Not every seed has improved. In 13 the sum of repeated, mixed, undelivered and falsely counted packets has risen: by 1 or 2 in ten, and by up to 151 in three with clock steps. About 400
+have an undelivered packet more, mostly a withheld and counted last one where a repeat or a false drop was. In 26 more packets are uncounted. In those that were traced, a false drop or a repeat had
+hidden the loss, or it is in the limits below.
+
+**Failed attempts.** Only reporting the unread packets raised the undelivered ones from 9,191 to 12,549 in 4,000 seeds. Sending all that follows the last packet that was read sent mixed
+packets in 63 more seeds. Reporting earlier packets that directly follow the new ones gave exit status 1 for a second queue.
+
+**Open.**
+
+- After a step back of the clock, the old rest is not earlier. A file that is first read within such a cycle is repeated at each write; before, the writes were lost.
+- A capture whose rest was sent at a first read is repeated in part if the next cycle starts before another read. So is the first one after a ledger of 0.2.0, and a few packets in 2 of 1,200 pcapng rings that neither pause nor truncate.
+- A whole cycle of less than 20 s between two reads is not counted if its records line up with the next cycle's.
+- If the new records of a pcap file end 4 bytes into an old header, a first read parses the rest as wrong packets.
+
+**Cost.** 96 bytes per ledger record, and version 3 of the ledger, which reads versions 1 and 2. A ring that wraps between two reads is read once more per cycle, and so is a file that is touched while it is open.
+
+**Tests.** `InPlaceModel`, `test_ring_that_is_first_read_within_a_cycle`, `test_followed_ring_that_is_first_read_within_a_cycle`, `test_ring_that_wraps_between_two_runs_loses_nothing`,
+`test_ring_that_is_first_read_after_a_clock_step_loses_nothing`. `test_ring_that_is_first_read_after_a_clock_step` is expected to fail.

@@ -7,6 +7,7 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
+#include "base/time.h"
 
 namespace eagerpipe {
 namespace {
@@ -21,6 +22,8 @@ constexpr size_t kMaxFinalOutputBytes = 256U << 10;
 constexpr uint64_t kPrecedingBytes = 28;
 /// The search for a new packet ends after so many others, because it is repeated at each change of the file.
 constexpr size_t kMaxUnprovenPacketCount = 1000;
+/// Above the time by which one queue of an interface lags behind another.
+constexpr Duration kMaxQueueDelay = 20s;
 
 }  // namespace
 
@@ -36,11 +39,12 @@ CaptureFile::CaptureFile(const std::string& name, FileDescriptor descriptor, siz
       max_block_bytes_(max_block_bytes) {}
 
 void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
-  const bool has_old_end = size == tail.file_bytes && content_.has_range(tail.last_byte);
-  if (tail.last.key == 0 || (!has_old_end && !has_last_packet(tail.last) && !has_last_packet(tail.first))) {
+  const bool has_old_end = has_file_end(tail, size);
+  const bool has_first_end = tail.has_two_captures() && content_.has_range(tail.first.packet_header);
+  if (tail.last.key == 0 || (!has_old_end && !has_last_packet(tail.last) && !has_first_end)) {
     return;
   }
-  CaptureFile file(path_, FileDescriptor(::fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0)), read_bytes_, 1);
+  CaptureFile file = create_record_reader();
   std::optional<PacketPosition> last_new = file.pass_packet(size);
   const uint64_t key = file.fingerprint_.get_key();
   const int64_t first_time_ns = file.scanner_.get_first_time_ns();
@@ -52,7 +56,13 @@ void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
   }
   CaptureEnd old = tail.last;
   if (key != tail.first.key && key != 0) {
-    old = has_last_packet(tail.last) ? tail.last : tail.first;
+    if (!has_last_packet(tail.last)) {
+      old = tail.first;
+      // Its own writer may have completed that packet since. The next one changes the header first.
+      if (RangeChecksum& data = old.packet_data; has_first_end && first_time_ns != old.first_time_ns) {
+        data = content_.compute_checksum(data.offset, data.offset + data.size);
+      }
+    }
     old.times.extend(tail.last.times);
     old.times.extend(tail.first.times);
   }
@@ -60,11 +70,14 @@ void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
   if (!has_old_packet && !has_old_end) {
     return;
   }
-  old_tail_ = {.file_bytes = tail.file_bytes, .last_byte = tail.last_byte, .last = old, .first = tail.first};
-  if (!last_new) {
+  // A writer that has paused in the first record has left only damage before the old packets.
+  if (!last_new || (!last_new->is_plausible && old.times.contains(first_time_ns))) {
+    old_tail_ = tail;
     new_capture_end_ = 0;
     return;
   }
+  new_capture_time_ns_ = first_time_ns;
+  old_tail_ = {.file_bytes = tail.file_bytes, .last_byte = tail.last_byte, .last = old, .first = tail.first};
   TimeRange new_times = file.scanner_.get_time_range();
   std::optional<PacketPosition> packet;
   for (size_t count = 0; count < kMaxUnprovenPacketCount && (packet = file.pass_packet(size));) {
@@ -74,12 +87,13 @@ void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
     if (packet->is_plausible && !(has_old_packet && (is_earlier || old.times.contains(time_ns)))) {
       last_new = packet;
       new_times.extend({time_ns, time_ns});
-      old_tail_.has_ambiguous_packets = false;
+      old_tail_.has_ambiguous_packets = has_unknown_packets_ = false;
       count = 0;
     } else {
       old_tail_.has_ambiguous_packets |= !is_earlier;
       // An earlier packet outside the old times may be of a second queue, whose batch can have any length.
       count += !packet->is_plausible || old.times.contains(time_ns) ? 1 : 0;
+      has_unknown_packets_ |= is_earlier && !old.times.contains(time_ns);
     }
   }
   if (const CaptureEnd end = file.compute_end(last_new->file_offset, last_new->file_end_offset, new_times);
@@ -89,12 +103,118 @@ void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
   // Once the writer has reached the old last packet, the rest of that is no record, or the end of the new last one.
   const bool has_old_data = last_new->file_offset == old.packet_header.offset && content_.has_range(old.packet_data) &&
                             !content_.has_range(old.preceding_data);
-  if (has_old_packet || has_old_data || file.is_overwritten() ||
-      (!packet && file.filter_.ends_inside_record() && !file.filter_.ends_in_zeros())) {
+  const bool has_old_rest = !packet && file.filter_.ends_inside_record() && !file.filter_.ends_in_zeros();
+  // A packet that ends in unwritten zeros waits anyway, but its header proves that all before it is written.
+  file.filter_.accept_partial_packet();
+  packet = has_old_rest && !has_old_packet ? file.pass_packet(size) : std::nullopt;
+  if (packet && packet->is_plausible && file.scanner_.get_time_ns() >= first_time_ns &&
+      !old.times.contains(file.scanner_.get_time_ns())) {
+    return;
+  }
+  if (has_old_packet || has_old_data || has_old_rest || file.is_overwritten()) {
     new_capture_end_ = last_new->offset;
   } else {
     ambiguous_offsets_ = {last_new->offset, last_new->offset + last_new->file_end_offset - last_new->file_offset};
   }
+}
+
+bool CaptureFile::has_changed_within(const FileTail& tail, uint64_t size) const {
+  CaptureFile file = create_record_reader();
+  return (has_last_packet(tail.last) || has_file_end(tail, size)) && file.pass_packet(size) &&
+         file.scanner_.get_first_time_ns() == tail.last.first_time_ns && !find_equal_packets(tail, size);
+}
+
+CaptureFile::UnreadPackets CaptureFile::pass_unread_packets(const FileTail& tail, const Scan& scan) {
+  const bool is_known_capture = new_capture_time_ns_ && old_tail_.first.key == tail.first.key;
+  // A capture that ended before an older one's rest has grown without a change of the file's end.
+  const bool may_have_rest = tail.has_two_captures() || tail.last.times.min_ns < tail.last.first_time_ns;
+  if (!new_capture_end_ || is_known_capture ||
+      (!has_unknown_packets_ && !may_have_rest && has_file_end(tail, size_limit_))) {
+    return UnreadPackets::kNone;
+  }
+  CaptureFile file = create_record_reader();
+  const uint64_t read_offset = tail.first.packet_header.offset;
+  const bool has_read_end = content_.has_range(tail.first.packet_header);
+  const int64_t end_time_ns = new_capture_time_ns_.value_or(INT64_MAX);
+  // Only plausible packets have followed the last one that was read. Any of them may be earlier than that.
+  bool follows_read_end = false;
+  const auto is_unread = [&](const PacketPosition& packet) {
+    const int64_t time_ns = file.scanner_.get_time_ns();
+    follows_read_end &= packet.is_plausible;
+    return time_ns > (follows_read_end ? tail.first.first_time_ns : tail.first.times.max_ns) && time_ns < end_time_ns &&
+           !(tail.has_two_captures() && tail.last.times.contains(time_ns)) &&
+           packet.record.size() >= CaptureFramer::kHeaderBytes &&
+           file.scanner_.get_framer().is_plausible(packet.record.data());
+  };
+  CaptureScanner scanner;
+  Bytes withheld_record;
+  Bytes block;
+  bool is_old_rest = false;
+  std::optional<PacketPosition> packet;
+  while ((packet = file.pass_packet(size_limit_))) {
+    // Earlier packets that directly follow the new ones may be of a second queue, and are then sent with them.
+    is_old_rest |= packet->offset > *new_capture_end_ &&
+                   (!packet->is_plausible || packet->file_offset >= read_offset ||
+                    Duration(file.scanner_.get_time_ns()) < Duration(end_time_ns) - kMaxQueueDelay);
+    if (has_read_end && packet->file_offset == read_offset && packet->offset > *new_capture_end_) {
+      follows_read_end = true;
+      append_bytes(withheld_record, tail.has_two_captures() ? packet->record : ByteView());
+      continue;
+    }
+    if (!is_old_rest || !is_unread(*packet)) {
+      continue;
+    }
+    if (block.empty()) {
+      block = file.scanner_.get_headers();
+      append_bytes(block, withheld_record);
+    }
+    if (block.size() + packet->record.size() > std::min<size_t>(read_bytes_, max_block_bytes_)) {
+      scan(scanner, std::exchange(block, {}));
+    }
+    append_bytes(block, packet->record);
+  }
+  if (!block.empty()) {
+    scan(scanner, block);
+    if (const std::optional<FileTail> end = file.compute_tail()) {
+      TimeRange times = old_tail_.last.times;
+      times.extend(scanner.get_time_range());
+      old_tail_ = {end->file_bytes, end->last_byte, end->last, old_tail_.first, old_tail_.has_ambiguous_packets};
+      old_tail_.last.key = CaptureEnd::kUnknownKey;
+      old_tail_.last.times = times;
+    }
+  }
+  // Without two captures, a packet that ends in unwritten zeros was counted with its capture.
+  file.filter_.accept_partial_packet();
+  const bool has_partial_packet =
+      (tail.has_two_captures() || !block.empty()) && (packet = file.pass_packet(size_limit_)) && is_unread(*packet);
+  if (has_partial_packet || (!block.empty() && (!has_read_end || file.is_overwritten()))) {
+    return UnreadPackets::kIncomplete;
+  }
+  return block.empty() ? UnreadPackets::kNone : UnreadPackets::kComplete;
+}
+
+std::optional<Fingerprint> CaptureFile::find_equal_packets(const FileTail& tail, uint64_t size) const {
+  CaptureFile file = create_record_reader();
+  Fingerprint with_old_header{.checksum = tail.header_checksum};
+  for (ByteView record; !(record = file.peek_block(size)).empty();) {
+    const uint64_t checksum = with_old_header.compute_checksum(record);
+    file.pass_bytes(record.size());
+    if (file.fingerprint_.packet_count == 0) {
+      continue;
+    }
+    if (file.scanner_.get_first_time_ns() != tail.last.first_time_ns) {
+      break;
+    }
+    if (checksum == tail.checksum) {
+      return file.fingerprint_;
+    }
+    with_old_header.checksum = checksum;
+  }
+  return std::nullopt;
+}
+
+CaptureFile CaptureFile::create_record_reader() const {
+  return {path_, FileDescriptor(::fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0)), read_bytes_, 1};
 }
 
 std::optional<CaptureFile::PacketPosition> CaptureFile::pass_packet(uint64_t size) {
@@ -105,7 +225,8 @@ std::optional<CaptureFile::PacketPosition> CaptureFile::pass_packet(uint64_t siz
                               scanner_.get_framer().is_plausible(record.data());
     pass_bytes(record.size());
     if (fingerprint_.packet_count > packet_count) {
-      return PacketPosition{offset, filter_.get_last_packet_offset(), filter_.get_last_packet_end(), is_plausible};
+      return PacketPosition{record, offset, filter_.get_last_packet_offset(), filter_.get_last_packet_end(),
+                            is_plausible};
     }
   }
   return std::nullopt;
@@ -113,6 +234,10 @@ std::optional<CaptureFile::PacketPosition> CaptureFile::pass_packet(uint64_t siz
 
 bool CaptureFile::has_last_packet(const CaptureEnd& end) const {
   return content_.has_range(end.packet_header) && content_.has_range(end.packet_data);
+}
+
+bool CaptureFile::has_file_end(const FileTail& tail, uint64_t size) const {
+  return size == tail.file_bytes && content_.has_range(tail.last_byte);
 }
 
 CaptureEnd CaptureFile::compute_end(uint64_t offset, uint64_t end_offset, const TimeRange& times) const {
@@ -134,12 +259,12 @@ std::optional<FileTail> CaptureFile::compute_tail() {
   }
   const CaptureEnd end =
       compute_end(filter_.get_last_packet_offset(), filter_.get_last_packet_end(), scanner_.get_time_range());
-  const bool has_unwritten_end =
-      filter_.ends_inside_record() && size_limit_ - written_end_ >= CaptureFramer::kHeaderBytes;
-  const FileTail tail{.file_bytes = has_unwritten_end ? 0 : size_limit_,
-                      .last_byte = content_.compute_checksum(written_end_ - 1, written_end_),
+  const FileTail tail{.file_bytes = size_limit_,
+                      .last_byte = content_.compute_checksum(written_end_ - 1, zero_end_),
                       .last = end,
-                      .first = end};
+                      .first = end,
+                      .header_checksum = header_checksum_,
+                      .checksum = fingerprint_.checksum};
   // The check follows the reads, so the checksums cannot be of a later content.
   return check_overwritten() ? std::nullopt : std::optional(tail);
 }
@@ -250,9 +375,26 @@ size_t CaptureFile::decompress_final_zeros() {
   return has_unwritten_frame_ ? 0 : size;
 }
 
-void CaptureFile::pass_bytes(size_t size, const std::function<size_t(CaptureScanner&, ByteView)>& scan) {
+void CaptureFile::pass_bytes(size_t size, const Scan& scan) {
   const size_t valid_bytes = scan(scanner_, block_.first(size));
-  fingerprint_.extend(block_.first(valid_bytes), scanner_.get_packet_count(), scanner_.get_first_packet_end());
+  const uint64_t start_offset = fingerprint_.offset;
+  const uint64_t end_offset = start_offset + valid_bytes;
+  const auto extend_fingerprint = [&](uint64_t offset, uint64_t packet_count) {
+    offset = std::clamp(offset, fingerprint_.offset, end_offset);
+    fingerprint_.extend(block_.first(offset - start_offset).subspan(fingerprint_.offset - start_offset), packet_count,
+                        scanner_.get_first_packet_end());
+    return fingerprint_.get_end();
+  };
+  const CaptureScanner::PacketRange& ordered = scanner_.get_last_ordered_packet();
+  const bool has_ordered_packet = ordered.packet_count > fingerprint_.packet_count;
+  if (fingerprint_.packet_count == 0 && scanner_.get_packet_count() > 0) {
+    header_checksum_ = extend_fingerprint(scanner_.get_first_packet_offset(), 0).checksum;
+  }
+  if (has_ordered_packet) {
+    fingerprint_.before_ordered_packet = extend_fingerprint(ordered.offset, ordered.packet_count - 1);
+    fingerprint_.after_ordered_packet = extend_fingerprint(ordered.end_offset, ordered.packet_count);
+  }
+  extend_fingerprint(end_offset, scanner_.get_packet_count());
   follows_damage_ = false;
   block_ = valid_bytes < size ? ByteView() : block_.subspan(size);
 }

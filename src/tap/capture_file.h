@@ -18,6 +18,17 @@ namespace eagerpipe {
 /// Reads the records of a capture file, as far as a ContentReader returns them. Reading throws FileReadError.
 class CaptureFile {
  public:
+  /// Must give `bytes` to `scanner`, and return what that does.
+  using Scan = std::function<size_t(CaptureScanner& scanner, ByteView bytes)>;
+
+  enum class UnreadPackets : uint8_t {
+    kNone,
+    /// From the first packet that an earlier reader has withheld.
+    kComplete,
+    /// An unknown number is lost.
+    kIncomplete,
+  };
+
   /// Reads `descriptor` from its start, `read_bytes` at a time, in blocks of at most `max_block_bytes` or one record.
   CaptureFile(const std::string& name, FileDescriptor descriptor, size_t read_bytes, uint32_t max_block_bytes);
   CaptureFile(const CaptureFile&) = delete;
@@ -27,6 +38,10 @@ class CaptureFile {
   /// the file's first `size` bytes start with another capture and still have `tail`, the reader therefore ends before
   /// the last packet that the old captures cannot have. That packet's own end may be old bytes.
   void exclude_old_capture(const FileTail& tail, uint64_t size);
+  /// Whether the file starts at the same time as the single capture of `tail` and has its end, but differs between.
+  bool has_changed_within(const FileTail& tail, uint64_t size) const;
+  /// The prefix of the file that has exactly the records of the single capture of `tail`, from its first packet on.
+  std::optional<Fingerprint> find_equal_packets(const FileTail& tail, uint64_t size) const;
 
   /// Returns the next intact records without passing them. Returns none after the file's first `size` bytes, or once it
   /// is overwritten.
@@ -36,8 +51,8 @@ class CaptureFile {
   /// That block is the last packet, or follows it, and the file ends like the old capture. No content tells whether the
   /// block is written.
   bool may_have_old_bytes() const { return std::ranges::binary_search(ambiguous_offsets_, fingerprint_.offset); }
-  /// Passes the first `size` bytes of that block. `scan` must give them to the scanner, and return what that does.
-  void pass_bytes(size_t size, const std::function<size_t(CaptureScanner& scanner, ByteView bytes)>& scan);
+  /// Passes the first `size` bytes of that block.
+  void pass_bytes(size_t size, const Scan& scan);
   void pass_bytes(size_t size);
 
   /// Of the valid records that were passed.
@@ -62,12 +77,17 @@ class CaptureFile {
   bool is_truncated() const;
   /// A packet, or an unknown number of them, follows the valid records and cannot be read.
   bool has_unreadable_packet() const;
+  /// The capture at the start of `tail` may have grown before the reader's began to overwrite it. This gives the
+  /// excluded packets of that growth to `scan`, as a capture of their own.
+  UnreadPackets pass_unread_packets(const FileTail& tail, const Scan& scan);
   /// That of the old capture, if the file ends in one. Otherwise nothing if the file is compressed, has no packet or
   /// was overwritten.
   std::optional<FileTail> compute_tail();
 
  private:
   struct PacketPosition {
+    /// Valid until the next read.
+    ByteView record;
     /// In the fingerprint, which has no damage.
     uint64_t offset = 0;
     uint64_t file_offset = 0;
@@ -76,9 +96,12 @@ class CaptureFile {
     bool is_plausible = false;
   };
 
+  /// Reads the file from its start, in blocks of one record.
+  CaptureFile create_record_reader() const;
   /// Needs blocks of one record.
   std::optional<PacketPosition> pass_packet(uint64_t size);
   bool has_last_packet(const CaptureEnd& end) const;
+  bool has_file_end(const FileTail& tail, uint64_t size) const;
   /// For a last packet at these offsets of the file.
   CaptureEnd compute_end(uint64_t offset, uint64_t end_offset, const TimeRange& times) const;
   size_t read_raw(MutableByteView destination);
@@ -97,6 +120,7 @@ class CaptureFile {
   uint32_t max_block_bytes_;
   CaptureScanner scanner_;
   Fingerprint fingerprint_;
+  uint64_t header_checksum_ = 0;
   ByteView block_;
   bool follows_damage_ = false;
   uint64_t size_limit_ = 0;
@@ -109,6 +133,10 @@ class CaptureFile {
   bool has_unwritten_frame_ = false;
   /// The fingerprint's offset at which exclude_old_capture ends the reader.
   std::optional<uint64_t> new_capture_end_;
+  /// That of the new capture's first packet, if it has one.
+  std::optional<int64_t> new_capture_time_ns_;
+  /// Packets that are earlier than that one, and of no capture in the old tail, follow new_capture_end_.
+  bool has_unknown_packets_ = false;
   /// Those at which may_have_old_bytes is true.
   std::vector<uint64_t> ambiguous_offsets_;
   /// Valid with new_capture_end_.

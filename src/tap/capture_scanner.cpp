@@ -28,7 +28,12 @@ void CaptureScanner::scan_record(const CaptureReader::Item& item) {
     time_range_.extend({time_ns_, time_ns_});
     if (++packet_count_ == 1) {
       first_time_ns_ = time_ns_;
+      first_packet_offset_ = item.offset;
       first_packet_end_ = item.get_end_offset();
+    }
+    if (time_ns_ >= first_time_ns_ && item.bytes.size() >= CaptureFramer::kHeaderBytes &&
+        get_framer().is_plausible(item.bytes.data())) {
+      last_ordered_packet_ = {item.offset, item.get_end_offset(), packet_count_};
     }
   } else if (item.record.kind != CaptureFramer::Kind::kPcapngBlock) {
     headers_.assign(item.bytes.begin(), item.bytes.end());

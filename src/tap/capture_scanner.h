@@ -30,6 +30,13 @@ class CaptureScanner {
   /// A packet's time ends within this many bytes of its record.
   static constexpr size_t kPacketTimeEnd = 20;
 
+  struct PacketRange {
+    uint64_t offset = 0;
+    uint64_t end_offset = 0;
+    /// With this packet.
+    uint64_t packet_count = 0;
+  };
+
   /// Returns the index in `chunk` at which its last whole record ends, or 0.
   size_t scan(ByteView chunk);
 
@@ -48,8 +55,11 @@ class CaptureScanner {
   int64_t get_first_time_ns() const { return first_time_ns_; }
   const TimeRange& get_time_range() const { return time_range_; }
   uint64_t get_packet_count() const { return packet_count_; }
-  /// The offset after the first packet; 0 before it.
+  /// The offsets at and after the first packet; 0 before it.
+  uint64_t get_first_packet_offset() const { return first_packet_offset_; }
   uint64_t get_first_packet_end() const { return first_packet_end_; }
+  /// The last plausible packet that is not earlier than the first one.
+  const PacketRange& get_last_ordered_packet() const { return last_ordered_packet_; }
   /// Some bytes were not whole, valid records.
   bool has_damage() const { return !damage_.empty() || reader_.get_offset() < reader_.get_input_bytes(); }
 
@@ -62,7 +72,9 @@ class CaptureScanner {
   int64_t first_time_ns_ = 0;
   TimeRange time_range_;
   uint64_t packet_count_ = 0;
+  uint64_t first_packet_offset_ = 0;
   uint64_t first_packet_end_ = 0;
+  PacketRange last_ordered_packet_;
   /// The first one.
   std::string damage_;
 };

@@ -226,6 +226,8 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
   const uint64_t record_id = file.record_id;
   const bool has_shrunk = entry.status.size < file.status.size;
   const bool has_grown = entry.status.size > record.status.size;
+  file.needs_comparison |=
+      entry.status.size == file.status.size && entry.status.modification_time_ns != file.status.modification_time_ns;
   file.status = entry.status;
   file.is_status_reliable = entry.is_status_reliable;
   file.series_id = compute_series_id(entry.name);
@@ -331,11 +333,27 @@ std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_b
   }
   if (has_file_id(descriptor, directory_, record.file_id)) {
     auto reader = std::make_unique<CaptureFile>(path, std::move(descriptor), read_bytes, writer_.get_chunk_bytes());
-    reader->exclude_old_capture(record.tail, file.status.size);
+    FileTail tail = record.tail;
+    // Captures that were concatenated out of order end in earlier packets too, but do not change before those.
+    if (const Fingerprint* const sent = find_sent_capture(file);
+        sent != nullptr && sent->ends_in_earlier_packet() && reader->has_changed_within(tail, file.status.size)) {
+      tail.split_capture();
+    }
+    reader->exclude_old_capture(tail, file.status.size);
     return reader;
   }
   is_listing_stale_ = true;
   file.is_pending = false;
+  return nullptr;
+}
+
+const Fingerprint* DirectoryIndex::find_sent_capture(const File& file) const {
+  const FileTail& tail = get_record(file).tail;
+  for (const FileRecord* record : ledger_.find_records(tail.last.key)) {
+    if (tail.checksum != 0 && record->sent.checksum == tail.checksum) {
+      return &record->sent;
+    }
+  }
   return nullptr;
 }
 
@@ -370,6 +388,7 @@ bool DirectoryIndex::record_end(File& file, CaptureFile& reader) {
     is_listing_stale_ = true;
     return false;
   }
+  spool_unread_packets(file, reader);
   const std::optional<FileTail> tail = reader.compute_tail();
   ledger_.update_record(file.record_id, [&](FileRecord& record) {
     record.is_seen = true;
@@ -379,6 +398,27 @@ bool DirectoryIndex::record_end(File& file, CaptureFile& reader) {
     record.has_unreadable_packet = reader.has_unreadable_packet();
   });
   return true;
+}
+
+void DirectoryIndex::spool_unread_packets(const File& file, CaptureFile& reader) {
+  const FileRecord& record = get_record(file);
+  const auto result = reader.pass_unread_packets(record.tail, [this](CaptureScanner& scanner, ByteView bytes) {
+    while (!writer_.has_space()) {
+      writer_.wait_for_release();
+    }
+    return writer_.write_records(scanner, bytes);
+  });
+  if (result == CaptureFile::UnreadPackets::kIncomplete) {
+    writer_.add_dropped_packets(1);
+    reporter_.report_failure({ExitCode::kFailure, describe_loss(record, false, 1)});
+  } else if (result == CaptureFile::UnreadPackets::kComplete) {
+    for (const auto& [id, listing_number] : gone_listings_by_id_) {
+      if (const FileRecord& gone = ledger_.get_record(id);
+          gone.file_id == record.file_id && gone.tail.first.key == record.tail.first.key) {
+        ledger_.update_record(id, [](FileRecord& completed) { completed.has_unreadable_packet = false; });
+      }
+    }
+  }
 }
 
 void DirectoryIndex::replace_record(File& file) {
@@ -445,7 +485,7 @@ void DirectoryIndex::settle_records() {
   for (auto entry = gone_listings_by_id_.begin(); entry != gone_listings_by_id_.end();) {
     const auto [id, listing_number] = *entry;
     const FileRecord& record = ledger_.get_record(id);
-    bool has_pending_copy = !record.is_sent && has_unreadable_successor(record);
+    bool has_pending_copy = (!record.is_sent && has_unreadable_successor(record)) || may_be_completed(record);
     bool is_seen = record.is_seen;
     bool may_have_grown = record.may_have_grown;
     for (const FileRecord* other : ledger_.find_records(record.seen.get_key())) {
@@ -463,8 +503,7 @@ void DirectoryIndex::settle_records() {
     }
     const bool has_successor = has_named_successor(record) || has_truncated_successor(record);
     const uint64_t lost_count = has_successor ? 0 : count_lost_packets(id, is_seen ? 0 : 1);
-    const std::string loss = fmt::format("{:?} was removed or overwritten before it was sent; {}{} packets are dropped",
-                                         (directory_ / record.name).string(), is_seen ? "" : "at least ", lost_count);
+    const std::string loss = describe_loss(record, is_seen, lost_count);
     if (lost_count > 0) {
       // Success means that every packet is accepted or counted.
       is_seen ? Reporter::print_notice(loss) : reporter_.report_failure({ExitCode::kFailure, loss});
@@ -486,6 +525,11 @@ void DirectoryIndex::settle_records() {
   }
 }
 
+std::string DirectoryIndex::describe_loss(const FileRecord& record, bool is_exact, uint64_t packet_count) const {
+  return fmt::format("{:?} was removed or overwritten before it was sent; {}{} packets are dropped",
+                     (directory_ / record.name).string(), is_exact ? "" : "at least ", packet_count);
+}
+
 bool DirectoryIndex::has_unreadable_successor(const FileRecord& record) const {
   return std::ranges::any_of(files_, [&](const auto& entry) {
     const File& file = entry.second;
@@ -493,6 +537,12 @@ bool DirectoryIndex::has_unreadable_successor(const FileRecord& record) const {
            file.status.modification_time_ns >= record.status.modification_time_ns &&
            remove_digits(get_record(file).name).starts_with(remove_digits(record.name));
   });
+}
+
+bool DirectoryIndex::may_be_completed(const FileRecord& record) const {
+  const auto entry = files_.find(record.file_id);
+  return record.has_unreadable_packet && record.tail.first.key != 0 && entry != files_.end() &&
+         !get_record(entry->second).is_seen && get_record(entry->second).tail.first.key == record.tail.first.key;
 }
 
 bool DirectoryIndex::has_named_successor(const FileRecord& record) const {

@@ -31,6 +31,8 @@ class DirectoryIndex {
     /// It is no longer listed, but still open.
     bool is_unlinked = false;
     bool is_damage_reported = false;
+    /// It was modified without growing since `sender` was opened, so what that has passed must be compared again.
+    bool needs_comparison = false;
     /// It was read to its end, or has failed, since close_input.
     bool is_finished = false;
     /// Set after a read error: it is not pending before this time.
@@ -65,6 +67,8 @@ class DirectoryIndex {
 
   /// Opens the file at its start. Returns null, and ends is_pending, if it is gone. Throws FileReadError.
   std::unique_ptr<CaptureFile> open_file(File& file, size_t read_bytes);
+  /// What was spooled of the single capture that the file's tail describes; null unless that is all of it.
+  const Fingerprint* find_sent_capture(const File& file) const;
   /// Records what `reader` has passed. If the record has other content, that is gone, and the file gets a new record.
   void record_content(File& file, const CaptureFile& reader);
   /// Records that `reader` has passed all that the listing found. Returns false if the file was overwritten instead.
@@ -113,11 +117,16 @@ class DirectoryIndex {
   SeriesMap find_newest_records() const;
   /// Marks the records of writers whose packets may have come and gone between two listings.
   void detect_overtaken_series(const SeriesMap& series_by_id);
+  /// Spools what the file's previous capture got after it was last read, as far as the new one has left it.
+  void spool_unread_packets(const File& file, CaptureFile& reader);
   void retire_record(uint64_t record_id);
   /// Counts the unsent packets of the gone records that no present file can have.
   void settle_records();
+  std::string describe_loss(const FileRecord& record, bool is_exact, uint64_t packet_count) const;
   /// A read error hides whether some file is a copy of `record`'s.
   bool has_unreadable_successor(const FileRecord& record) const;
+  /// spool_unread_packets may still find the incomplete last packet of `record`.
+  bool may_be_completed(const FileRecord& record) const;
   /// Without a whole packet, only a name can tell that `record`'s file was compressed or replaced by a copy.
   bool has_named_successor(const FileRecord& record) const;
   /// `record` has no packet because an old capture followed its first, and a file now starts with that packet.

@@ -275,6 +275,10 @@ class DirectoryReader {
       set_sent(file, sender.get_fingerprint());
       report_overlap(file, sender.get_time_range(), is_first_block);
     } else if (index_.record_end(file, sender)) {
+      if (file.needs_comparison) {
+        file.sender.reset();
+        return;
+      }
       if (is_idle(file, sender)) {
         file.sender.reset();
       }
@@ -319,6 +323,7 @@ class DirectoryReader {
 
   /// Positions the file's sender after the longest prefix that was spooled from any file, or finishes the file.
   void find_sent_prefix(File& file) {
+    file.needs_comparison = false;
     if (is_withheld(index_.get_record(file))) {
       index_.finish_file(file);
       return;
@@ -331,12 +336,7 @@ class DirectoryReader {
       finish_empty_file(file, *reader);
       return;
     }
-    std::vector<Fingerprint> candidates;
-    for (const FileRecord* record : ledger_.find_records(index_.get_record(file).seen.get_key())) {
-      if (record->sent.is_compatible(index_.get_record(file).seen)) {
-        candidates.push_back(record->sent);
-      }
-    }
+    std::vector<Fingerprint> candidates = find_candidates(file, *reader);
     if (candidates.empty() && index_.get_record(file).sent.get_key() == 0) {
       file.sender = std::move(reader);
       return;
@@ -380,6 +380,30 @@ class DirectoryReader {
       const bool is_unchanged = reader->get_fingerprint().checksum == sent.checksum;
       file.sender = is_unchanged ? std::move(reader) : nullptr;
     }
+  }
+
+  /// The spooled contents that the file, which has a packet, may start with or be the start of.
+  std::vector<Fingerprint> find_candidates(const File& file, const CaptureFile& reader) const {
+    const FileRecord& record = index_.get_record(file);
+    std::vector<Fingerprint> candidates;
+    for (const FileRecord* other : ledger_.find_records(record.seen.get_key())) {
+      const Fingerprint& sent = other->sent;
+      candidates.push_back(sent);
+      // An earlier content of this file may have had an older capture's bytes after these.
+      for (const Fingerprint::Prefix& prefix : {sent.before_ordered_packet, sent.after_ordered_packet}) {
+        if (other != &record && other->file_id == record.file_id && prefix.packet_count > 0) {
+          candidates.push_back(sent.get_prefix(prefix));
+        }
+      }
+    }
+    if (record.tail.last.key != record.seen.get_key() && index_.find_sent_capture(file) != nullptr) {
+      // A writer that overwrites the file in place may have written only its file header.
+      if (const std::optional<Fingerprint> prefix = reader.find_equal_packets(record.tail, file.status.size)) {
+        candidates.push_back(*prefix);
+      }
+    }
+    std::erase_if(candidates, [&](const Fingerprint& candidate) { return !candidate.is_compatible(record.seen); });
+    return candidates;
   }
 
   /// Checkpoints do not cover the last fifth of `content`, so this compares it with the longer files that are present.

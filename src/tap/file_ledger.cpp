@@ -1,5 +1,5 @@
 // A commit is its payload's size and CRC-32C, and the payload: a version, the Header, and for each changed id its
-// record or none. A record that is not settled is followed by its FileTail.
+// record or none. A record that is not settled is followed by its FileTail, and each record by its extension.
 #include "tap/file_ledger.h"
 
 #include <cerrno>
@@ -20,7 +20,9 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kFileName = "files";
 constexpr std::string_view kReleasedTimeFileName = "cursor-time";
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
+/// It has no extensions.
+constexpr uint32_t kTailFormatVersion = 2;
 /// That of version 0.2.0, which refuses any other. It has no FileTail.
 constexpr uint32_t kReleasedFormatVersion = 1;
 constexpr size_t kCommitHeaderBytes = 2 * sizeof(uint32_t);
@@ -41,6 +43,14 @@ std::optional<ByteView> parse_commit(ByteView bytes) {
 
 bool has_tail(const std::optional<FileRecord>& record) {
   return record && record->state != FileRecord::State::kSettled;
+}
+
+template <class Archive>
+void serialize_extension(Archive& archive, FileRecord& record) {
+  for (Fingerprint* fingerprint : {&record.seen, &record.sent}) {
+    archive(fingerprint->before_ordered_packet, fingerprint->after_ordered_packet);
+  }
+  archive(record.tail.header_checksum, record.tail.checksum);
 }
 
 }  // namespace
@@ -75,7 +85,7 @@ void FileLedger::load() {
     compacted_bytes_ = compacted_bytes_ == 0 ? file_bytes_ : compacted_bytes_;
   }
   // A crash leaves only the last commit incomplete. Spool detects damage to that one.
-  for (const Bytes& version : {encode(kFormatVersion), encode(kReleasedFormatVersion)}) {
+  for (const Bytes& version : {encode(kFormatVersion), encode(kTailFormatVersion), encode(kReleasedFormatVersion)}) {
     for (size_t index = file_bytes_ + kCommitHeaderBytes;
          (index = content.find(to_text(version), index + 1)) != std::string::npos;) {
       if (parse_commit(to_bytes(content).subspan(index - kCommitHeaderBytes))) {
@@ -91,7 +101,7 @@ void FileLedger::apply_commit(ByteView payload) {
   ByteReader reader(payload);
   uint32_t version = 0;
   reader(version);
-  if (version != kFormatVersion && version != kReleasedFormatVersion) {
+  if (version < kReleasedFormatVersion || version > kFormatVersion) {
     throw Error(ExitCode::kFailure, fmt::format("{} has the unknown version {}", path_.string(), version));
   }
   reader(header_.writer_state, header_.input_directory, header_.released_cursor);
@@ -101,6 +111,9 @@ void FileLedger::apply_commit(ByteView payload) {
     reader(id, record);
     if (version != kReleasedFormatVersion && has_tail(record)) {
       reader(record->tail);
+    }
+    if (version > kTailFormatVersion && record) {
+      serialize_extension(reader, *record);
     }
     if (records_.contains(id)) {
       extract_record(id);
@@ -118,10 +131,13 @@ Bytes FileLedger::encode_commit(const std::set<uint64_t>& ids) const {
   writer(kFormatVersion, header_.writer_state, header_.input_directory, header_.released_cursor);
   for (const uint64_t id : ids) {
     const auto entry = records_.find(id);
-    const auto record = entry == records_.end() ? std::nullopt : std::optional(entry->second);
+    auto record = entry == records_.end() ? std::nullopt : std::optional(entry->second);
     writer(id, record);
     if (has_tail(record)) {
       writer(record->tail);
+    }
+    if (record) {
+      serialize_extension(writer, *record);
     }
   }
   Bytes commit = encode(static_cast<uint32_t>(payload.size()), compute_crc32c(payload));

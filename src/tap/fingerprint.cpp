@@ -5,6 +5,20 @@
 #include <isa-l/crc64.h>
 
 namespace eagerpipe {
+namespace {
+
+uint64_t get_next_checkpoint(uint64_t offset) {
+  return offset + offset / 4;
+}
+
+/// Whether `shorter` has a packet that is not earlier than the first where `longer` has another one, or an earlier one.
+bool has_other_ordered_packet(const Fingerprint& shorter, const Fingerprint& longer) {
+  const Fingerprint::Prefix& last = longer.after_ordered_packet;
+  return shorter.offset <= longer.offset && last.packet_count > 0 &&
+         shorter.after_ordered_packet.packet_count >= last.packet_count && shorter.after_ordered_packet != last;
+}
+
+}  // namespace
 
 uint64_t Fingerprint::compute_checksum(ByteView bytes) const {
   return crc64_ecma_refl(checksum, bytes.data(), bytes.size());
@@ -22,17 +36,26 @@ void Fingerprint::extend(ByteView bytes, uint64_t total_packet_count, uint64_t f
       bytes = bytes.subspan(size);
       offset += size;
     }
-    checkpoint_offset += checkpoint_offset / 4;
+    checkpoint_offset = get_next_checkpoint(checkpoint_offset);
   }
   checksum = compute_checksum(bytes);
   offset += bytes.size();
+}
+
+Fingerprint Fingerprint::get_prefix(const Prefix& prefix) const {
+  Fingerprint result{prefix.offset, prefix.packet_count, prefix.checksum, first_packet_end};
+  for (uint64_t end = first_packet_end; end <= prefix.offset; end = get_next_checkpoint(end)) {
+    result.checkpoints.push_back(checkpoints.at(result.checkpoints.size()));
+  }
+  return result;
 }
 
 bool Fingerprint::is_compatible(const Fingerprint& other) const {
   const auto [mine, others] = std::ranges::mismatch(checkpoints, other.checkpoints);
   return get_key() != 0 && get_key() == other.get_key() &&
          (mine == checkpoints.end() || others == other.checkpoints.end()) &&
-         (offset != other.offset || checksum == other.checksum);
+         (offset != other.offset || checksum == other.checksum) && !has_other_ordered_packet(*this, other) &&
+         !has_other_ordered_packet(other, *this);
 }
 
 }  // namespace eagerpipe

@@ -9,6 +9,19 @@ namespace eagerpipe {
 
 /// Identifies the start of a capture by its content, so that it is recognized after a rename, a copy or compression.
 struct Fingerprint {
+  struct Prefix {
+    uint64_t offset = 0;
+    uint64_t packet_count = 0;
+    uint64_t checksum = 0;
+
+    bool operator==(const Prefix&) const = default;
+
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(offset, packet_count, checksum);
+    }
+  };
+
   /// In the decompressed content; the end of a record.
   uint64_t offset = 0;
   uint64_t packet_count = 0;
@@ -18,11 +31,21 @@ struct Fingerprint {
   /// The checksum's low half at first_packet_end, and then whenever the offset has grown by a quarter. They compare
   /// fingerprints of different lengths.
   std::vector<uint32_t> checkpoints;
+  /// Around the last packet that is not earlier than the first; empty if unknown. If a writer is overwriting an older
+  /// capture in place, it continues in or after that packet. The ledger stores them apart from the other fields.
+  Prefix before_ordered_packet;
+  Prefix after_ordered_packet;
 
   /// `bytes` follow `offset`. The other arguments describe the capture up to their end.
   void extend(ByteView bytes, uint64_t total_packet_count, uint64_t first_packet_end_offset);
   /// The checksum that extend would give.
   uint64_t compute_checksum(ByteView bytes) const;
+  Prefix get_end() const { return {offset, packet_count, checksum}; }
+  /// `prefix` must be one of this, with a packet.
+  Fingerprint get_prefix(const Prefix& prefix) const;
+  bool ends_in_earlier_packet() const {
+    return after_ordered_packet.packet_count > 0 && after_ordered_packet.packet_count < packet_count;
+  }
 
   /// Equal for captures with the same header and first packet; 0 without a packet.
   uint64_t get_key() const { return checkpoints.empty() ? 0 : first_packet_end << 32 | checkpoints.front(); }

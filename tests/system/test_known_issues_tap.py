@@ -14,14 +14,18 @@ from numbered_packets import (
     build_capture,
     build_record,
     build_records,
-    check_delivery,
     make_names,
     read_delivery,
     wait_for_query,
 )
 from stream_results import SMALL_CLUSTER
 from test_tap_connections import open_connection, start_listener
-from test_tap_directory import build_cycle, overwrite_in_place, pause_within_last_packet, write_backlog_of_two_writers
+from test_tap_directory import (
+    build_cycle,
+    follow_ring_from_within_a_cycle,
+    pause_within_last_packet,
+    write_backlog_of_two_writers,
+)
 from test_tap_identity import write_capture
 from test_tap_incomplete_generations import recover_from_loss_of_ingress, send_and_expire_directory
 from test_tap_recovery import start_tap, write_input
@@ -140,39 +144,10 @@ def test_backlog_of_two_writers_splits_no_flow(cluster: Cluster, directory: Path
     assert len(cluster.read_results(1, "--event-type", "flow")) == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the ledger has no end of the capture that is overwritten"
-)
-def test_ring_that_is_first_read_within_a_cycle(cluster: Cluster, directory: Path) -> None:
-    path, names = directory / "ring0", make_names("new", 10)
-    path.write_bytes(build_cycle(0, make_names("old", 10)))
-    for count in (5, 10):
-        overwrite_in_place(path, build_cycle(1, names[:count]))
-        cluster.run("send", directory, check=False)
-    counts = read_delivery(cluster).counts
-    assert [counts[name] for name in names] == [1] * len(names)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy with an edited header has the same bytes")
-def test_ring_whose_header_changes_before_its_packets(cluster: Cluster, directory: Path) -> None:
-    path, names = directory / "ring0", make_names("old", 10)
-    path.write_bytes(build_cycle(0, names))
-    cluster.run("send", directory)
-    overwrite_in_place(path, PCAP_HEADER[:16] + (60_000).to_bytes(4, "little"))
-    cluster.run("send", directory, check=False)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an earlier time marks the old capture's rest")
+def test_ring_that_is_first_read_after_a_clock_step(cluster: Cluster, directory: Path) -> None:
+    names = follow_ring_from_within_a_cycle(cluster, directory, old_cycle=2)
     assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has no size of a file that ends in zeros")
-def test_preallocated_ring_pauses_at_the_old_end(cluster: Cluster, directory: Path) -> None:
-    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 12)
-    path.write_bytes(build_cycle(0, old_names, b"x" * 200).ljust(10_000, b"\0"))
-    cluster.run("send", directory, check=False)
-    # The ninth new record ends within the last old one.
-    for count in (9, 12):
-        overwrite_in_place(path, build_cycle(1, names[:count], b"y" * 207))
-        cluster.run("send", directory, check=False)
-    check_delivery(cluster, old_names + names)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an incomplete packet's zeros may be a preallocation")

@@ -457,6 +457,81 @@ def test_pause_before_the_last_block_repeats_no_packet(cluster: Cluster, directo
     assert read_delivery(cluster).counts == dict.fromkeys(cycles[0] + cycles[1], 1)
 
 
+def test_ring_that_is_first_read_within_a_cycle(cluster: Cluster, directory: Path) -> None:
+    path, names = directory / "ring0", make_names("new", 10)
+    path.write_bytes(build_cycle(0, make_names("old", 10)))
+    for count in (5, 10):
+        overwrite_in_place(path, build_cycle(1, names[:count]))
+        cluster.run("send", directory, check=False)
+    counts = read_delivery(cluster).counts
+    assert [counts[name] for name in names] == [1] * len(names)
+
+
+def test_ring_whose_header_changes_before_its_packets(cluster: Cluster, directory: Path) -> None:
+    path, names = directory / "ring0", make_names("old", 10)
+    path.write_bytes(build_cycle(0, names))
+    cluster.run("send", directory)
+    overwrite_in_place(path, PCAP_HEADER[:16] + (60_000).to_bytes(4, "little"))
+    cluster.run("send", directory, check=False)
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+def test_preallocated_ring_pauses_at_the_old_end(cluster: Cluster, directory: Path) -> None:
+    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 12)
+    path.write_bytes(build_cycle(0, old_names, b"x" * 200).ljust(10_000, b"\0"))
+    cluster.run("send", directory, check=False)
+    # The ninth new record ends within the last old one.
+    for count in (9, 12):
+        overwrite_in_place(path, build_cycle(1, names[:count], b"y" * 207))
+        cluster.run("send", directory, check=False)
+    check_delivery(cluster, old_names + names)
+
+
+def follow_ring_from_within_a_cycle(cluster: Cluster, directory: Path, old_cycle: int) -> list[str]:
+    """Returns the names that the tap could read. The last write is outside the first and last 4,096 bytes."""
+    path, old_names, names = directory / "ring0", make_names("old", 600), make_names("new", 600)
+    path.write_bytes(build_cycle(old_cycle, old_names))
+    overwrite_in_place(path, build_cycle(1, names[:200]))
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+    wait_for_query(cluster, old_names[-1])
+    overwrite_in_place(path, build_cycle(1, names[:401]))
+    tap.terminate()
+    tap.wait(TIMEOUT_S)
+    return old_names[200:] + names[:400]
+
+
+def test_followed_ring_that_is_first_read_within_a_cycle(cluster: Cluster, directory: Path) -> None:
+    names = follow_ring_from_within_a_cycle(cluster, directory, old_cycle=0)
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+def test_ring_that_is_first_read_after_a_clock_step_loses_nothing(cluster: Cluster, directory: Path) -> None:
+    names = follow_ring_from_within_a_cycle(cluster, directory, old_cycle=2)
+    assert set(names) <= read_delivery(cluster).counts.keys()
+
+
+def test_ring_that_wraps_between_two_runs_loses_nothing(cluster: Cluster, directory: Path) -> None:
+    path, cycles = directory / "ring0", [make_names(f"cycle{cycle}", 10) for cycle in range(3)]
+    path.touch()
+    for cycle, names in enumerate(cycles):
+        overwrite_in_place(path, build_cycle(cycle, names[: 8 - 2 * cycle]))
+        cluster.run("send", directory, check=False)
+        overwrite_in_place(path, build_cycle(cycle, names))
+    cluster.run("send", directory)
+    check_delivery(cluster, [name for names in cycles for name in names])
+
+
+def test_captures_that_are_concatenated_out_of_order_are_sent_once(cluster: Cluster, directory: Path) -> None:
+    path, names = directory / "joined", make_names("query", 400)
+    for count in (200, 200, 400):
+        path.write_bytes(build_cycle(1, names[:100]) + build_cycle(0, names[100:count]))
+        cluster.run("send", directory)
+    (directory / "joined.gz").write_bytes(gzip.compress(path.read_bytes()))
+    path.unlink()
+    cluster.run("send", directory)
+    check_delivery(cluster, names)
+
+
 def write_backlog_of_two_writers(directory: Path) -> None:
     """Each writer has one flow, with a packet every 10 s."""
     for index in range(4):

@@ -217,20 +217,21 @@ TEST_F(SpoolTest, LedgerDropsAnIncompleteCommitWhole) {
   EXPECT_EQ(ledger.get_writer_state().end.position.index, 1);
 }
 
-TEST_F(SpoolTest, LedgerContinuesVersion1InVersion2) {
+TEST_F(SpoolTest, LedgerContinuesVersion1InTheCurrentVersion) {
   const Bytes payload = encode(1U, SpoolWriter::State{}, std::string("captures"), std::optional<FileCursor>(),
                                uint64_t{1}, std::optional(FileRecord{.name = "released"}));
   Bytes commit = encode(static_cast<uint32_t>(payload.size()), compute_crc32c(payload));
   append_bytes(commit, payload);
   write_private_file(directory / "files", to_text(commit));
   FileLedger ledger(directory);
-  ledger.add_record({.name = "current", .tail = {.file_bytes = 7}});
+  ledger.add_record({.name = "current", .tail = {.file_bytes = 7, .checksum = 8}});
   ledger.commit({});
   // Version 0.2.0 refuses a commit of any version but 1.
-  EXPECT_EQ(read_file(directory / "files").substr(commit.size() + 8, 4), to_text(encode(2U)));
+  EXPECT_EQ(read_file(directory / "files").substr(commit.size() + 8, 4), to_text(encode(3U)));
   const FileLedger reloaded(directory);
   EXPECT_EQ(reloaded.get_record(1).name, "released");
   EXPECT_EQ(reloaded.get_record(2).tail.file_bytes, 7);
+  EXPECT_EQ(reloaded.get_record(2).tail.checksum, 8);
 }
 
 TEST_F(SpoolTest, LedgerStaysBounded) {
