@@ -31,7 +31,10 @@ follows its FIN. The results of the 61 public captures are byte-identical.
 
 **Limit.** Most of the rest is a connection without its SYN whose direction has shown no FIN. A client that sends the numbers N and then N + d is
 either one connection that has lost d bytes or two of which the second has lost its SYN. Until the server's packets come, the captures are equal. In a
-one-way capture they never come, so one of the two gets a wrong result. With a mere lag, each direction could wait at every hole; that was not tried.
+one-way capture they never come, so one of the two gets a wrong result.
+For a mere lag, an attempt let a direction wait wherever both of its numbers jump by over 1,460, and started a new flow if the old one had ended meanwhile.
+That passed the test and halved the wrong cases (1,381 to 751 of 20,000). But it split 95 instead of 78 of 15,000 single connections with loss, made
+a stray segment a flow, and would delay a one-way capture's events by 30 s at each hole. Loss is far more common than reuse, so it was not kept.
 
 **Cost.** A segment that pairs with none waits up to 30 s. A flood of unpaired SYNs and SYN-ACKs on one port pair takes 28 µs per packet instead
 of 11. A flow that has only a refusal takes 260 more bytes.
