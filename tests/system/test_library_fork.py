@@ -3,13 +3,16 @@
 import pickle
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 import eagerpipe
 import pytest
-from conftest import BUILD_DIRECTORY, TIMEOUT_S, Cluster
+from conftest import BUILD_DIRECTORY, TIMEOUT_S, Cluster, wait_until
+from eagerpipe import fork_locks
+from eagerpipe.cluster import run_in_thread
 from numbered_packets import PCAP_HEADER, build_capture, build_record, check_delivery, wait_for_query
 from stream_results import SMALL_CLUSTER
 from test_tap_library import start_client
@@ -162,3 +165,18 @@ def test_python_cluster_can_be_passed_to_another_process(cluster: Cluster) -> No
     with eagerpipe.Tap(pickle.loads(pickle.dumps(eagerpipe.Cluster(cluster.directory))), "site") as tap:
         tap.send_chunk(build_capture(["query"]), True)
     check_delivery(cluster, ["query"])
+
+
+def test_exiting_python_thread_delays_no_new_link(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Among hundreds of busy threads, each system call of an exiting one takes long."""
+    is_checking, may_continue = threading.Event(), threading.Event()
+    run_in_thread(lambda: None).result()
+    wait_until(lambda: fork_locks._exiting_thread_ids, "a thread has begun to exit")
+    with monkeypatch.context() as patch:
+        patch.setattr("os.path.exists", lambda _path: is_checking.set() or may_continue.wait(2 * TIMEOUT_S))
+        run_in_thread(lambda: None)
+        try:
+            assert is_checking.wait(TIMEOUT_S)
+            assert run_in_thread(fork_locks.create_fork_lock).result(TIMEOUT_S)
+        finally:
+            may_continue.set()

@@ -4,22 +4,27 @@ import io
 import os
 import pickle
 import resource
+import signal
 import socket
 import threading
 import time
+import zlib
 from collections import Counter, deque
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext, suppress
 
 import eagerpipe
 import pytest
-from conftest import wait_until
+from conftest import TIMEOUT_S, wait_until
+from eagerpipe.cluster import ClusterMap, _apply_update, run_in_thread
+from eagerpipe.encoding import pack, pack_string
 from eagerpipe.send_window import SendWindow
 from eagerpipe.transport import SILENCE_TIMEOUT_S, Link, Service
 from numbered_packets import PCAP_HEADER, PCAPNG_HEADER, build_capture, build_record, make_names, read_delivery
 from stream_results import SMALL_CLUSTER
 
 EMULATED_CLUSTER = SMALL_CLUSTER.replace("[nodes]\n", "[nodes]\nport_rates_mbit_s = [0, 0]\n")
+MAP_FRAGMENT = 2
 
 
 @pytest.fixture
@@ -31,12 +36,11 @@ def send_names(client, stream_name, names):
     return eagerpipe.send_file(client, stream_name, io.BytesIO(build_capture(names)))
 
 
-def list_sink_holders(cluster, stream_name):
+def list_holders(cluster, role, stream_name):
     partition = eagerpipe.Cluster(cluster.directory).fetch_map("tap").get_partition("default", stream_name)
     cluster_map = cluster.request("controller-0", "/map")
-    return [
-        cluster_map["nodes"][holder["node"]]["name"] for holder in cluster_map["sink_partitions"][partition]["holders"]
-    ]
+    holders = cluster_map[f"{role}_partitions"][partition]["holders"]
+    return [cluster_map["nodes"][holder["node"]]["name"] for holder in holders]
 
 
 def test_call_after_an_interrupted_one_stores_its_chunk_once(cluster, monkeypatch):
@@ -145,7 +149,8 @@ def test_chunk_may_take_longer_than_every_timeout(cluster):
     assert read_delivery(cluster).counts == Counter(names)
 
 
-def test_tap_outlasts_a_silence_that_recurs_on_every_link(cluster):
+@pytest.mark.parametrize("service", [Service.TAP, Service.MAP])
+def test_tap_outlasts_a_silence_that_recurs_on_every_link(cluster, service):
     is_link_new = False
 
     def delay_first_frame(data):
@@ -155,9 +160,79 @@ def test_tap_outlasts_a_silence_that_recurs_on_every_link(cluster):
         return data
 
     client = eagerpipe.Cluster(cluster.directory, timeout_s=30)
-    add_proxy(client, Service.TAP, forward_response=delay_first_frame)
-    send_names(client, "stream", ["query"])
+    client._seeds = client._seeds[:1]
+    add_proxy(client, service, forward_response=delay_first_frame)
+    run_in_thread(lambda: send_names(client, "stream", ["query"])).result(TIMEOUT_S)
     assert read_delivery(cluster).counts == {"query": 1}
+
+
+def test_handshake_may_take_longer_than_a_silence(cluster):
+    client = eagerpipe.Cluster(cluster.directory)
+    add_proxy(client, Service.MAP, forward_response=lambda data: time.sleep(3.5 * data.startswith(b"EGPP")) or data)
+    assert client.fetch_map("tap").version > 0
+
+
+def test_tap_leaves_a_replaced_primary_before_its_silence_timeout(cluster, monkeypatch):
+    """On a distant link, that timeout and then the round trips for a map and a new link exceed P3's 10 s."""
+    monkeypatch.setattr("eagerpipe.tap.SILENCE_TIMEOUT_S", 10 * TIMEOUT_S)
+    tap = eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "stream")
+    cluster.send_signal(list_holders(cluster, "ingress", "stream")[0], signal.SIGSTOP)
+    run_in_thread(lambda: tap.send_chunk(build_capture(["query"]), is_last=True)).result(TIMEOUT_S)
+    assert read_delivery(cluster).counts == {"query": 1}
+
+
+@pytest.mark.parametrize("has_leader", [True, False])
+def test_unchanged_map_is_not_sent_again(cluster, monkeypatch, has_leader):
+    cluster.wait_until_healthy()
+    for node in [] if has_leader else cluster.get_nodes("controller"):
+        cluster.kill(node["name"])
+    client, fragment_counts = eagerpipe.Cluster(cluster.directory), Counter()
+    wait_for_message = Link.wait_for_message
+
+    def count_fragments(link, timeout_s):
+        message = wait_for_message(link, timeout_s)
+        fragment_counts[client.get_known_map().version] += message.type == MAP_FRAGMENT
+        return message
+
+    monkeypatch.setattr(Link, "wait_for_message", count_fragments)
+    maps = [client.fetch_map("tap") for _ in range(5)]
+    assert fragment_counts[maps[-1].version] == 0
+
+
+def test_distant_client_gets_a_change_of_the_map(cluster, monkeypatch):
+    """While its ping is overdue, a node acknowledges FollowMap and holds the update back."""
+    send_message = Link.send_message
+
+    def send_long_before_the_pong(link, *arguments):
+        time.sleep(0.5)
+        send_message(link, *arguments)
+        time.sleep(0.2)
+
+    cluster.wait_until_healthy()
+    client = eagerpipe.Cluster(cluster.directory)
+    old_version = client.fetch_map("tap").version
+    cluster.run("consumer", "create", "archive")
+    monkeypatch.setattr(Link, "send_message", send_long_before_the_pong)
+    wait_until(lambda: client.fetch_map("tap").version > old_version, "the client has the new map")
+
+
+def test_map_update_changes_the_known_map():
+    def encode_delta(size, changes):
+        return pack("II", size, len(changes)) + b"".join(pack("I", index) + value for index, value in changes.items())
+
+    def encode_update(base_version, ports, primaries):
+        nodes = {
+            index: pack_string("") * 3 + pack("QBII", 1, 0, 1, 1) + pack_string("host") + pack("HI", port, 0)
+            for index, port in ports.items()
+        }
+        partitions = {index: pack("IBIHHQB", 1, 0, 1, node, 0, 1, 0) for index, node in primaries.items()}
+        content = pack("QQQ", 1, base_version, base_version + 1) + encode_delta(2, nodes)
+        return pack("BI", 1, 0) + zlib.compress(content + encode_delta(3, partitions) * 2)
+
+    old_map = _apply_update(ClusterMap(0, [], [], []), encode_update(0, {0: 10, 1: 11}, {0: 0, 1: 0, 2: 1}))
+    new_map = _apply_update(old_map, encode_update(1, {1: 12}, {1: 1}))
+    for partitions in (new_map.ingress_partitions, new_map.sink_partitions):
+        assert [partition.primary for partition in partitions] == [(("host", port),) for port in (10, 12, 12)]
 
 
 @pytest.mark.parametrize("failure_count", [6, 1000])
@@ -218,7 +293,7 @@ def test_idle_follower_leaves_an_isolated_primary(cluster):
     names = []
     threading.Thread(target=lambda: names.append(next(results).stream_name), daemon=True).start()
     time.sleep(timeout_s + 1)
-    primary = list_sink_holders(cluster, "stream")[0]
+    primary = list_holders(cluster, "sink", "stream")[0]
     others = [node["name"] for node in cluster.get_nodes() if node["role"] != "etcd" and node["name"] != primary]
     for name, blocked_names in [(primary, others), *((name, [primary]) for name in others)]:
         if not name.startswith("controller"):  # A controller has no emulator.
@@ -254,7 +329,7 @@ def test_reader_yields_served_partitions_and_then_reports_the_others(cluster):
     for name in stream_names:
         send_names(client, name, [name])
     cluster.read_results(len(stream_names))
-    holders = {name: set(list_sink_holders(cluster, name)) for name in stream_names}
+    holders = {name: set(list_holders(cluster, "sink", name)) for name in stream_names}
     failed_names = holders[stream_names[0]]
     cluster.kill(*failed_names, lose_disk=True)
     with pytest.raises(eagerpipe.Error, match="no progress for 2 s"):
@@ -344,7 +419,15 @@ def test_send_window_fills_a_link_whose_round_trip_rises(bytes_per_s, later_roun
     assert max_queue_delay_s < later_round_trip_s + 2
 
 
-@pytest.mark.parametrize(("tap_count", "bytes_per_s"), [(5, 125_000), (20, 125_000), (200, 2_500_000)])
+@pytest.mark.parametrize(
+    ("tap_count", "bytes_per_s"),
+    [
+        (5, 125_000),
+        (20, 125_000),
+        (200, 2_500_000),
+        pytest.param(20, 32_000, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a queue of 4 s")),
+    ],
+)
 @pytest.mark.parametrize("round_trip_s", [0.02, 0.6])
 def test_send_windows_that_share_a_slow_link_keep_its_queue_short(tap_count, bytes_per_s, round_trip_s):
     """In virtual time."""

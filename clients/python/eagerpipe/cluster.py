@@ -10,14 +10,14 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import closing
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import TypeVar
 
 from .crc32c import compute_crc32c
 from .encoding import Error, Reader, pack
 from .fork_locks import create_fork_lock, start_thread
-from .transport import SILENCE_TIMEOUT_S, Address, Link, Service
+from .transport import POLL_INTERVAL_S, SILENCE_TIMEOUT_S, Address, Link, Service
 
 T = TypeVar("T")
 
@@ -29,6 +29,9 @@ _NEXT_ADDRESS_DELAY_S = 0.25
 _PRIMARY_CHECK_INTERVAL_S = 0.5
 # Both grow by the last handshake's duration, up to this, because further attempts add to a congestion.
 _MAX_DELAY_EXTENSION_S = 2.0
+# Each map that times out doubles the next one's timeout, up to this, because abandoned maps stay in a link's queue.
+_MAX_MAP_TIMEOUT_S = 24.0
+_HOLDER_BYTES = 13
 
 # In an instance, it would keep a Cluster from being pickled.
 _map_lock = create_fork_lock()
@@ -39,6 +42,8 @@ class Partition:
     is_lost: bool
     primary: tuple[Address, ...]
     """The primary's addresses; empty if there is none."""
+    primary_indexes: tuple[int, ...]
+    """Those of its node and its shard; empty if there is none."""
 
 
 @dataclass(frozen=True)
@@ -46,6 +51,7 @@ class ClusterMap:
     version: int
     ingress_partitions: list[Partition]
     sink_partitions: list[Partition]
+    node_shards: list[list[tuple[Address, ...]]]
 
     def get_partition(self, tenant: str, stream_name: str) -> int:
         return compute_crc32c(f"{tenant}\0{stream_name}".encode()) % len(self.ingress_partitions)
@@ -71,9 +77,12 @@ class Cluster:
         # A credential is "ep1.KIND.TENANT.ID.SIGNATURE".
         tenant_credential = self._credentials.get("tap") or self._credentials.get("consumer")
         self.tenant = tenant_credential.split(".")[2] if tenant_credential else "default"
-        self._map = ClusterMap(0, [], [])
+        self._map = ClusterMap(0, [], [], [])
         self._map_requests: dict[tuple[int, str], Future[ClusterMap]] = {}
         self._next_map_time = self._delay_extension_s = 0.0
+        self._map_timeout_s = SILENCE_TIMEOUT_S
+        # Those of the primary that has last been silent. It is the last source of a map.
+        self._silent_addresses: tuple[Address, ...] = ()
         self._tls = None
         if "ca_file" in config:
             # The authority signs for this cluster only.
@@ -97,34 +106,57 @@ class Cluster:
         return link
 
     def connect_to_primary(self, cluster_map: ClusterMap, service: Service, partition: int) -> Link:
-        """Raises ConnectionError without waiting for the timeout if a newer map replaces a silent primary."""
+        """This and the link raise ConnectionError before their timeouts if a newer map replaces a silent primary."""
         credential_kind = service.name.lower()
         addresses = cluster_map.get_primary(service, partition)
+        map_request: Future[ClusterMap] | None = None
+        next_request_time = 0.0
+
+        def check_primary() -> None:
+            nonlocal map_request, next_request_time
+            self._silent_addresses = addresses
+            if map_request and map_request.done():
+                map_request = None
+                next_request_time = time.monotonic() + _PRIMARY_CHECK_INTERVAL_S + self._delay_extension_s
+            if self._map.version > cluster_map.version and self._map.get_primary(service, partition) != addresses:
+                raise ConnectionError(f"partition {partition} has a new primary")
+            if not map_request and time.monotonic() >= next_request_time:
+                map_request = self._start_map_request(credential_kind)
+
         attempt = run_in_thread(partial(self.connect, addresses, service, credential_kind))
         try:
-            while not wait([attempt], _PRIMARY_CHECK_INTERVAL_S + self._delay_extension_s).done:
-                new_map = self.fetch_map(credential_kind)
-                if new_map.version > cluster_map.version and new_map.get_primary(service, partition) != addresses:
-                    raise ConnectionError(f"partition {partition} has a new primary")
+            wait([attempt], _PRIMARY_CHECK_INTERVAL_S + self._delay_extension_s)
+            while not attempt.done():
+                check_primary()
+                wait([attempt], POLL_INTERVAL_S)
         except BaseException:
             attempt.add_done_callback(close_link)
             raise
-        return attempt.result()
+        link = attempt.result()
+        link.handle_silence = check_primary
+        return link
+
+    def get_known_map(self) -> ClusterMap:
+        return self._map
 
     def fetch_map(self, credential_kind: str) -> ClusterMap:
+        return self._start_map_request(credential_kind).result()
+
+    def _start_map_request(self, credential_kind: str) -> Future[ClusterMap]:
         """Concurrent callers share one request, so that many taps do not fill a slow link with maps."""
         with _map_lock:
             key = (os.getpid(), credential_kind)  # A forked process has no thread for its parent's request.
             if (request := self._map_requests.get(key)) is None or request.done():
                 request = self._map_requests[key] = run_in_thread(partial(self._request_map, credential_kind))
-        return request.result()
+        return request
 
     def _request_map(self, credential_kind: str) -> ClusterMap:
         """Asks any seed, so a retry does not depend on one whose map is outdated, and then any known primary."""
         time.sleep(max(0, self._next_map_time - time.monotonic()))
-        partitions = self._map.ingress_partitions + self._map.sink_partitions
+        known_map = self._map
+        partitions = known_map.ingress_partitions + known_map.sink_partitions
         nodes = list({partition.primary[0] for partition in partitions if partition.primary})
-        sources = _shuffle(nodes) + _shuffle(self._seeds)
+        sources = sorted(_shuffle(nodes) + _shuffle(self._seeds), key=lambda item: item not in self._silent_addresses)
         while True:
             # Only the handshakes overlap, because a map can take seconds.
             link = _try_addresses(
@@ -133,15 +165,19 @@ class Cluster:
             start_time = time.monotonic()
             try:
                 with closing(link):
-                    update = _fetch_snapshot(link)
+                    update = _fetch_update(link, known_map.version, self._map_timeout_s)
                 break
-            except OSError:
+            except OSError as error:
+                if isinstance(error, TimeoutError):
+                    self._map_timeout_s = min(2 * self._map_timeout_s, _MAX_MAP_TIMEOUT_S)
                 if not (sources := [source for source in sources if source != link.address]):
                     raise
         # Maps take at most half of the link's time.
         self._next_map_time = 2 * time.monotonic() - start_time
+        self._map_timeout_s = SILENCE_TIMEOUT_S
+        new_map = _apply_update(known_map, update) if update else known_map
         with _map_lock:
-            self._map = _decode_newer_snapshot(update, self._map.version) or self._map
+            self._map = new_map if new_map.version > self._map.version else self._map
             return self._map
 
     def run_with_retries(self, attempt: Callable[[], T]) -> T:
@@ -160,11 +196,17 @@ class Cluster:
             raise Error(f"no progress for {self.timeout_s} s: {cause}") from cause
 
 
-def _fetch_snapshot(link: Link) -> bytes:
-    link.send_message(_FOLLOW_MAP, pack("Q", 0))
+def _fetch_update(link: Link, known_version: int, timeout_s: float) -> bytes:
+    """Returns nothing if the node has no newer map."""
+    link.silence_timeout_s = timeout_s
+    link.send_message(_FOLLOW_MAP, pack("Q", known_version))
+    if known_version > 0:
+        link.wait_for_immediate_answer(timeout_s)
+        if all(message.type != _MAP_FRAGMENT for message in link.inbox):
+            return b""
     update = b""
     while True:
-        message = link.wait_for_message(SILENCE_TIMEOUT_S)
+        message = link.wait_for_message(timeout_s)
         if message.type == _MAP_FRAGMENT:
             is_last, update = message.body[0], update + message.body[1:]
             if is_last:
@@ -219,18 +261,17 @@ def close_link(attempt: Future[Link]) -> None:
         attempt.result().close()
 
 
-def _decode_newer_snapshot(update: bytes, known_version: int) -> ClusterMap | None:
+def _apply_update(known_map: ClusterMap, update: bytes) -> ClusterMap:
+    """`update` is a snapshot, or changes `known_map`."""
     if update[0] != _MAP_FORMAT_VERSION:
         raise Error(f"the cluster map has the unknown format {update[0]}")
     reader = Reader(zlib.decompress(update[5:]))
     _, _, version = reader.read_numbers("QQQ")
-    if version <= known_version:
-        return None
 
-    def read_delta(read_element: Callable[[], T]) -> list[T]:
+    def read_delta(known_elements: list[T], read_element: Callable[[], T]) -> list[T]:
         size = reader.read_number("I")
         changes = dict(reader.read_list(lambda: (reader.read_number("I"), read_element())))
-        return [changes[index] for index in range(size)]
+        return [changes[index] if index in changes else known_elements[index] for index in range(size)]
 
     def read_address() -> Address:
         return reader.read_string(), reader.read_number("H")
@@ -243,11 +284,21 @@ def _decode_newer_snapshot(update: bytes, known_version: int) -> ClusterMap | No
         reader.read_string()
         return shards
 
-    nodes = read_delta(read_node_shards)
+    nodes = read_delta(known_map.node_shards, read_node_shards)
 
-    def read_partition() -> Partition:
-        _, state = reader.read_numbers("IB")
-        holders = reader.read_list(lambda: reader.read_numbers("HHQB"))
-        return Partition(state == _LOST, nodes[holders[0][0]][holders[0][1]] if state == _ACTIVE else ())
+    @cache
+    def create_partition(is_lost: bool, indexes: tuple[int, ...]) -> Partition:
+        return Partition(is_lost, nodes[indexes[0]][indexes[1]] if indexes else (), indexes)
 
-    return ClusterMap(version, read_delta(read_partition), read_delta(read_partition))
+    def read_primary() -> tuple[bool, tuple[int, ...]]:
+        _, state, holder_count = reader.read_numbers("IBI")
+        holders = Reader(reader.read_raw(holder_count * _HOLDER_BYTES))
+        return state == _LOST, holders.read_numbers("HH") if state == _ACTIVE else ()
+
+    def read_partitions(known_partitions: list[Partition]) -> list[Partition]:
+        # The addresses of an unchanged primary may have changed.
+        known_primaries = [(partition.is_lost, partition.primary_indexes) for partition in known_partitions]
+        return [create_partition(*primary) for primary in read_delta(known_primaries, read_primary)]
+
+    ingress_partitions = read_partitions(known_map.ingress_partitions)
+    return ClusterMap(version, ingress_partitions, read_partitions(known_map.sink_partitions), nodes)

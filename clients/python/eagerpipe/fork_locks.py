@@ -30,15 +30,18 @@ def start_thread(function: Callable[[], None]) -> None:
         try:
             function()
         finally:
+            _remove_exited_threads()
             with _registry_lock:
-                _remove_exited_threads()
                 _exiting_thread_ids.append(threading.get_native_id())
 
     threading.Thread(target=run, daemon=True).start()
 
 
 def _remove_exited_threads() -> None:
-    _exiting_thread_ids[:] = [tid for tid in _exiting_thread_ids if os.path.exists(f"/proc/self/task/{tid}")]
+    # Each system call releases the GIL, so with the lock, hundreds of reconnecting taps would queue for seconds.
+    exited_ids = {tid for tid in _exiting_thread_ids.copy() if not os.path.exists(f"/proc/self/task/{tid}")}
+    with _registry_lock:
+        _exiting_thread_ids[:] = [tid for tid in _exiting_thread_ids if tid not in exited_ids]
 
 
 def _acquire_locks() -> None:

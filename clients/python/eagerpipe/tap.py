@@ -13,7 +13,7 @@ from .cluster import Cluster
 from .encoding import Error, Reader, pack, pack_string
 from .fork_locks import start_thread
 from .rerun import HEAD_BYTES, Generation, InputMapping, Position, describe_first_packet, find_accepted_prefix
-from .transport import DATA_TYPE, SILENCE_TIMEOUT_S, Link, Service
+from .transport import DATA_TYPE, SILENCE_TIMEOUT_S, Address, Link, Service
 
 _OPEN_STREAM, _CHUNK_HEADER, _STREAM_OPENED, _CHUNKS_ACCEPTED, _BUSY, _STREAM_REFUSED = range(1, 7)
 _INPUT_MAPPING, _INPUT_MAPPING_LAYOUT = 8, "IIQQB"
@@ -49,6 +49,8 @@ class Tap:
         self._session = 0
         self._is_opened = self._is_open_on_link = False
         self._link: Link | None = None
+        # The addresses of the latest attempt to connect.
+        self._primary: tuple[Address, ...] = ()
         # Between calls, a thread keeps the link open, because ingress would give the name to another tap.
         self._lock = threading.RLock()
         self._needs_keepalive = self._has_thread = self._is_forked = False
@@ -172,8 +174,12 @@ class Tap:
                 self._needs_keepalive = isinstance(error, OSError)
 
     def _connect(self) -> Link:
-        cluster_map = self._cluster.fetch_map("tap")
+        cluster_map = self._cluster.get_known_map() if self._primary else self._cluster.fetch_map("tap")
         partition = cluster_map.get_partition(self._cluster.tenant, self._name)
+        # A request takes several round trips, which a failover saves if the known map already has the new primary.
+        if self._primary and cluster_map.ingress_partitions[partition].primary in ((), self._primary):
+            cluster_map = self._cluster.fetch_map("tap")
+        self._primary = cluster_map.ingress_partitions[partition].primary
         self._link = self._cluster.connect_to_primary(cluster_map, Service.TAP, partition)
         self._link.open_channel()
         return self._link

@@ -24,6 +24,14 @@ PROTOCOL_VERSION = 1
 DATA_TYPE = 0
 SILENCE_TIMEOUT_S = 3.0
 PING_INTERVAL_S = 1.0
+POLL_INTERVAL_S = 0.2
+
+# Attempts overlap, so a step of a handshake may take this many silence timeouts without delaying a failover.
+_HANDSHAKE_TIMEOUT_FACTOR = 2
+# The answer to a ping is overdue after this silence.
+_SUSPICIOUS_SILENCE_S = 2 * PING_INTERVAL_S
+# A link that has answered after such a silence is congested, and handling each one would add to that.
+_CONGESTION_LIFETIME_S = 60
 
 _FRAME_HEADER = struct.Struct("<IIBBHIQQQQ16xQQQ8x")
 _RECORD_HEADER = "IIBBH"
@@ -79,6 +87,8 @@ class Link:
     def __init__(self, address: Address, service: Service, credential: str, tls: ssl.SSLContext | None) -> None:
         self.address = address
         self.silence_timeout_s = SILENCE_TIMEOUT_S
+        # It is called repeatedly during a silence, and can end the link by raising OSError.
+        self.handle_silence: Callable[[], None] = lambda: None
         self.inbox: deque[Message] = deque()
         self._end: Exception | None = None
         self._received_counts = {FrameKind.CONTROL: 0, FrameKind.DATA: 0}
@@ -87,12 +97,14 @@ class Link:
         self._sent_channel_charge = self._consumed_channel_charge = 0
         self._stream_window, self._window_factor = _MIN_STREAM_WINDOW, 1
         self._input, self._output = bytearray(), bytearray()
-        self._acknowledged_data_count = 0
+        self._acknowledged_control_count = self._acknowledged_data_count = 0
+        self._has_pong = self._is_suspected = False
+        self._congestion_end_time = 0.0
         self._send_window = SendWindow()
         self._has_checksums = tls is None
         # OpenSSL takes process-wide locks, so every call that may enter it is non-blocking and holds this.
         self._socket_lock = create_fork_lock()
-        self._socket = socket.create_connection(address, SILENCE_TIMEOUT_S)
+        self._socket = socket.create_connection(address, _HANDSHAKE_TIMEOUT_FACTOR * SILENCE_TIMEOUT_S)
         try:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             self._socket.setblocking(False)
@@ -144,13 +156,24 @@ class Link:
                 self._wait_for_frames()
 
     def wait_for_message(self, timeout_s: float) -> Message:
+        self._wait_until(lambda: bool(self.inbox), timeout_s)
+        return self.inbox.popleft()
+
+    def wait_for_immediate_answer(self, timeout_s: float) -> None:
+        """Returns once the inbox has a message with a body, or has whatever the peer answered at once to ours."""
+        self._wait_until(lambda: self._acknowledged_control_count >= self._sent_counts[FrameKind.CONTROL], timeout_s)
+        # The peer holds its messages back while its own ping is unanswered, so only a further round trip follows them.
+        self._has_pong = False
+        self._send_frame(FrameKind.STATUS, flags=_PING)
+        self._wait_until(lambda: self._has_pong or any(message.body for message in self.inbox), timeout_s)
+
+    def _wait_until(self, is_done: Callable[[], bool], timeout_s: float) -> None:
         """The timeout restarts whenever a transfer in either direction advances."""
         self._progress_time = time.monotonic()
-        while not self.inbox:
+        while not is_done():
             if time.monotonic() > self._progress_time + timeout_s:
                 raise TimeoutError(f"no reply within {timeout_s} s")
             self._wait_for_frames()
-        return self.inbox.popleft()
 
     @staticmethod
     def wait_for_sockets(links: Iterable["Link"], timeout_s: float) -> None:
@@ -171,17 +194,22 @@ class Link:
             # This exceeds a TLS record, so no input stays where `poll` does not see it.
             self._input += self._receive(_RECEIVE_BYTES)
             self._receive_time = time.monotonic()
+            if self._is_suspected:
+                self._is_suspected, self._congestion_end_time = False, self._receive_time + _CONGESTION_LIFETIME_S
             while self._handle_frame():
                 pass
             self._progress_time = self._receive_time if self._input else self._progress_time
         except _WOULD_BLOCK:
-            if time.monotonic() - self._receive_time > self.silence_timeout_s:
+            if (silence_s := time.monotonic() - self._receive_time) > self.silence_timeout_s:
                 raise TimeoutError("the node is silent") from None
+            self._is_suspected = silence_s > _SUSPICIOUS_SILENCE_S
+            if self._is_suspected and self._receive_time > self._congestion_end_time:
+                self.handle_silence()
         if time.monotonic() - self._send_time > PING_INTERVAL_S:
             self._send_frame(FrameKind.STATUS, flags=_PING)
 
     def _wait_for_frames(self) -> None:
-        self.wait_for_sockets([self], PING_INTERVAL_S)
+        self.wait_for_sockets([self], POLL_INTERVAL_S)
         self.exchange_frames()
 
     def _handle_frame(self) -> bool:
@@ -189,13 +217,15 @@ class Link:
         if len(self._input) < _FRAME_HEADER.size:
             return False
         fields = _FRAME_HEADER.unpack_from(self._input)
-        _, body_bytes, kind, flags, _, _, sequence, _, _, acknowledged_count, credit_limit, _, stream_window = fields
+        _, body_bytes, kind, flags, _, _, sequence, _, *acknowledged_counts, credit_limit, _, stream_window = fields
         if len(self._input) < (end := _FRAME_HEADER.size + body_bytes):
             return False
         body = bytes(self._input[_FRAME_HEADER.size : end])
         if self._input[:4] != self._pack_checksum(self._input[: _FRAME_HEADER.size], body):
             raise ConnectionError("a frame has a wrong checksum")
         del self._input[:end]
+        self._acknowledged_control_count, acknowledged_count = acknowledged_counts
+        self._has_pong |= bool(flags & _PONG)
         if flags & _FRAME_IS_ARRIVING or acknowledged_count > self._acknowledged_data_count:
             self._send_window.acknowledge_frames(acknowledged_count - self._acknowledged_data_count, self._receive_time)
             self._progress_time, self._acknowledged_data_count = self._receive_time, acknowledged_count
@@ -232,7 +262,7 @@ class Link:
             except _WOULD_BLOCK as error:
                 tls_events = select.POLLOUT if isinstance(error, ssl.SSLWantWriteError) else select.POLLIN
                 poller.register(self, events if isinstance(error, BlockingIOError) else tls_events)
-            if not poller.poll(1000 * SILENCE_TIMEOUT_S):
+            if not poller.poll(1000 * _HANDSHAKE_TIMEOUT_FACTOR * SILENCE_TIMEOUT_S):
                 raise TimeoutError("the node does not answer the handshake")
 
     def _receive(self, max_bytes: int) -> bytes:
