@@ -29,6 +29,11 @@ uint64_t get_stream_entry_bytes(const StreamInfo& info) {
   return get_log_bytes(sizeof(StreamEpoch) + sizeof(ResultPosition) + info.tenant.size() + info.name.size());
 }
 
+/// Whether the partition has started from its disks since its creation.
+bool has_restarted(const PartitionInfo& assignment) {
+  return assignment.history != 0 || assignment.index_offset != assignment.history_offset;
+}
+
 /// Entries are loaded out of order, so only a later position counts.
 void advance_stream(SinkStream& stream, ResultPosition position, const ResultPrefix& prefix, bool is_ended) {
   if (position > stream.appended) {
@@ -51,8 +56,7 @@ ResultPartition::ResultPartition(const ShardContext& context, ReplicatedLog& log
           context.map.get().sink_partitions[id].history == 0 ? 0 : get_start_index(&PartitionInfo::history_offset)),
       last_gap_index_(recovery_index_) {
   // No disks have indexes below those of the partition's creation.
-  if (const PartitionInfo& assignment = context.map.get().sink_partitions[id];
-      assignment.history != 0 || assignment.index_offset != assignment.history_offset) {
+  if (has_restarted(context.map.get().sink_partitions[id])) {
     start_indexes_.insert(get_start_index(&PartitionInfo::index_offset));
   }
 }
@@ -70,6 +74,7 @@ bool ResultPartition::load_entries(size_t max_count) {
   }
   for (auto& [stream_id, stream] : streams_) {
     stream.expected = stream.expected.value_or(stream.committed);
+    needs_unrouted_scan_ |= !stream.is_ended && has_restarted(context_.map.get().sink_partitions[id_]);
     update_idle_list(stream);
   }
   update_accounts();
@@ -691,7 +696,13 @@ std::vector<uint64_t> ResultPartition::take_unrouted_streams(size_t max_count) {
     }
   }
   unrouted_scan_id_ = position == streams_.end() ? 0 : position->first;
+  needs_unrouted_scan_ &= position != streams_.end();
   return stream_ids;
+}
+
+void ResultPartition::restart_unrouted_scan() {
+  needs_unrouted_scan_ = has_restarted(context_.map.get().sink_partitions[id_]);
+  unrouted_scan_id_ = 0;
 }
 
 void ResultPartition::release_streams(const FinishedStreams& finished) {

@@ -184,6 +184,10 @@ class ResultPartition : public WaitListHook<> {
   void record_ingress_recovery();
   /// Every few seconds, returns the next `max_count` streams that have neither a route nor their last result.
   std::vector<uint64_t> take_unrouted_streams(size_t max_count);
+  /// Whether take_unrouted_streams has yet to return all of them. The partition's disks may have been a snapshot from
+  /// another time than those of ingress, which then never ends some streams.
+  bool needs_unrouted_scan() const { return needs_unrouted_scan_; }
+  void restart_unrouted_scan();
 
  private:
   struct UncommittedResult {
@@ -239,6 +243,7 @@ class ResultPartition : public WaitListHook<> {
   /// When take_unrouted_streams continues, and from which identifier.
   TimePoint unrouted_scan_time_;
   uint64_t unrouted_scan_id_ = 0;
+  bool needs_unrouted_scan_ = false;
   std::optional<TimePoint> first_route_time_;
   /// In the order of their idle times.
   WaitList<SinkStream> idle_streams_;

@@ -231,8 +231,8 @@ void Sink::query_finished_streams(ResultPartition& partition) {
   const Duration min_idle_time =
       std::max(scale_retention(settings_.tombstone_lifetime, log_.get_usage(id)), kMinIdleTime);
   const PartitionInfo& ingress = context_.map.get().ingress_partitions[id];
-  const bool is_recovered = ingress.history != 0;
-  if (!(is_recovered || partition.has_idle_stream(min_idle_time)) || !ingress.get_primary().is_valid() ||
+  const bool may_have_lost_streams = ingress.history != 0 || partition.needs_unrouted_scan();
+  if (!(may_have_lost_streams || partition.has_idle_stream(min_idle_time)) || !ingress.get_primary().is_valid() ||
       queries_.contains(id)) {
     return;
   }
@@ -241,7 +241,7 @@ void Sink::query_finished_streams(ResultPartition& partition) {
     return;
   }
   FinishedStreamsQuery query{id, partition.take_idle_streams(min_idle_time, kMaxQueryStreamCount)};
-  if (is_recovered && query.stream_ids.empty()) {
+  if (may_have_lost_streams && query.stream_ids.empty()) {
     query.stream_ids = partition.take_unrouted_streams(kMaxQueryStreamCount);
   }
   if (query.stream_ids.empty()) {
@@ -254,20 +254,29 @@ void Sink::query_finished_streams(ResultPartition& partition) {
           end_lost_streams(partition, *finished);
           partition.release_streams(*finished);
           query_finished_streams(partition);
+        } else {
+          partition.restart_unrouted_scan();
         }
       });
 }
 
 void Sink::end_lost_streams(ResultPartition& partition, const FinishedStreams& finished) {
-  for (const uint64_t stream_id : finished.unknown_stream_ids) {
+  for (const uint64_t stream_id : finished.stream_ids) {
     SinkStream* const stream = partition.find_stream(stream_id);
     if (stream == nullptr || stream->is_ended || stream->route != nullptr || stream->epoch >= finished.epoch) {
       continue;
     }
+    // The released entry of a stream that has ended can reappear after a restart. The fence has passed its epoch.
+    const bool is_unknown = std::ranges::count(finished.unknown_stream_ids, stream_id) > 0;
+    if (!is_unknown && stream->epoch <= partition.get_fence()) {
+      continue;
+    }
     const ChunkInfo chunk{.sequence = stream->appended.sequence, .is_last = true, .is_quarantined = true};
-    const std::string text =
-        format_error_result(stream->info, chunk, 0,
-                            "ingress has lost the stream in a recovery; its remaining chunks and open flows are lost");
+    const std::string text = format_error_result(
+        stream->info, chunk, 0,
+        is_unknown ? "ingress has lost the stream in a recovery; its remaining chunks and open flows are lost"
+                   : "the stream's later results are lost, because ingress and the sink were restored or recovered to "
+                     "different times");
     Slice data = context_.pool.copy(Reserve::kOutput, to_bytes(text));
     // If the log cannot take the result now, a later query finds the stream again.
     ResultWriter writer(context_, log_, partition, *stream, 0,
@@ -279,6 +288,9 @@ void Sink::end_lost_streams(ResultPartition& partition, const FinishedStreams& f
     }
     // The stream is not idle until its result is stored and released.
     stream->unlink();
+    if (!stream->is_ended) {
+      partition.restart_unrouted_scan();
+    }
   }
 }
 

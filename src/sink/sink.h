@@ -61,7 +61,7 @@ class Sink final : public Role, LogHandler {
   /// released results.
   size_t release_when_writable(ResultPartition& partition, size_t max_count);
   void query_finished_streams(ResultPartition& partition);
-  /// Gives each stream that a recovery has taken from ingress a last result, so that its readers learn of the loss.
+  /// Gives each stream that ingress will not end any more a last result, so that its readers learn of the loss.
   void end_lost_streams(ResultPartition& partition, const FinishedStreams& finished);
   void discard_partition(std::unique_ptr<ResultPartition> partition);
   void destroy_lost_partitions();
