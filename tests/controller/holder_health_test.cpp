@@ -141,6 +141,23 @@ TEST_F(HolderHealthTest, SpareReturnsWhenTheOtherTwoNodesCannotReplicate) {
   EXPECT_FALSE(run_for(1s).observations[0].is_impaired);
 }
 
+TEST_F(HolderHealthTest, SpareReturnsWithoutAProbeWhenADrainLeavesOneOtherNode) {
+  start_role_with_spare();
+  spare_rates[0] = 1e6;
+  nodes[2].state = NodeState::kDraining;
+  EXPECT_THAT(list_impaired_nodes_after(0s), IsEmpty());
+}
+
+TEST_F(HolderHealthTest, DrainDoesNotReturnANodeWhoseDiskFails) {
+  start_role(3);
+  reports[0][0].disk_error = "no space";
+  ASSERT_THAT(list_impaired_nodes_after(0s), ElementsAre(0));
+  nodes[2].state = NodeState::kDraining;
+  for (int update_count = 0; update_count < 4; ++update_count) {
+    EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre(0));
+  }
+}
+
 TEST_F(HolderHealthTest, ImpairsNoNodeWhenEachIsAnOutlierInTurn) {
   start_role(3);
   spare_rates = {{0, 1}, {1, 1}, {2, 1}};
