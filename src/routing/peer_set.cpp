@@ -79,6 +79,7 @@ void PeerSet::apply_map() {
   for (const ShardId shard : shards) {
     Peer& peer = peers_[shard];
     peer.shard = shard;
+    peer.node_shard_count = map.nodes[shard.node].shards.size();
     peer.is_draining = map.nodes[shard.node].state == NodeState::kDraining;
   }
   invalidate_weights();

@@ -365,10 +365,14 @@ StageSummary summarize_pipeline(PeerLoads peers, size_t node_count, bool has_los
       compute_median(used, [](const PeerLoad& peer) { return peer.report.run_queue.capacity; });
   std::map<NodeId, double> node_capacities;
   double total_capacity = 0;
+  // These count all shards of a node. A subset has more shards of some nodes, which are no larger for that.
+  double total_node_capacity = 0;
   double largest_capacity = 0;
   double slowness_loss = 0;
   double max_capacity = 0;
+  std::map<NodeId, size_t> used_shard_counts;
   for (const PeerLoad* peer : used) {
+    ++used_shard_counts[peer->shard.node];
     max_capacity = std::max<double>(max_capacity, peer->report.run_queue.capacity);
   }
   for (const PeerLoad* peer : used) {
@@ -378,8 +382,11 @@ StageSummary summarize_pipeline(PeerLoads peers, size_t node_count, bool has_los
                                 : std::max(typical_capacity, peer->report.demand / kLoadControl.min_utilization);
     total_capacity += capacity;
     const double full_speed_capacity = std::min(capacity / peer->report.filler_speed, std::max(capacity, max_capacity));
-    slowness_loss += full_speed_capacity - capacity;
-    largest_capacity = std::max(largest_capacity, node_capacities[peer->shard.node] += full_speed_capacity);
+    const double factor = std::max(
+        static_cast<double>(peer->node_shard_count) / static_cast<double>(used_shard_counts[peer->shard.node]), 1.0);
+    total_node_capacity += factor * capacity;
+    slowness_loss += factor * (full_speed_capacity - capacity);
+    largest_capacity = std::max(largest_capacity, node_capacities[peer->shard.node] += factor * full_speed_capacity);
   }
   const double utilization = typical_capacity > 0 ? compute_sum(peers, get_demand) / total_capacity : 0;
   double survivor_utilization = utilization;
@@ -387,7 +394,8 @@ StageSummary summarize_pipeline(PeerLoads peers, size_t node_count, bool has_los
     const double visible_fraction =
         static_cast<double>(node_capacities.size()) / static_cast<double>(std::max(node_count, node_capacities.size()));
     // What slow nodes have lost is a part of the failure for which the headroom is meant.
-    survivor_utilization /= 1 - std::max(0.0, visible_fraction * largest_capacity - slowness_loss) / total_capacity;
+    survivor_utilization /=
+        1 - std::max(0.0, visible_fraction * largest_capacity - slowness_loss) / total_node_capacity;
   }
   const bool is_intact = survivor_utilization > utilization && std::ranges::all_of(used, [&](const PeerLoad* peer) {
                            return peer->weight * static_cast<double>(used.size()) > 1 - kLoadControl.capacity_margin;

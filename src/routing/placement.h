@@ -14,6 +14,8 @@ namespace eagerpipe {
 struct PeerLoad {
   ShardId shard;
   LoadReport report;
+  /// The shards of its node, of which this producer may use only some.
+  size_t node_shard_count = 1;
   /// This producer's link to the shard. Its capacity is known only if it was recently too slow.
   QueueSignal link;
   /// How long its frames have recently waited in ports and paths. Unlike the link's own queue, all links of a port

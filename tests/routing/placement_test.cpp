@@ -199,6 +199,16 @@ TEST_F(StagePlacementTest, CapacityLostToASlowCpuCountsAgainstTheHeadroomForAFai
   EXPECT_FLOAT_EQ(summarize_pipeline(peers_, 4, false).survivor_utilization, 2.0F / 3);
 }
 
+TEST_F(StagePlacementTest, NodeWithMoreShardsInASubsetNeedsNoMoreHeadroom) {
+  loads_[3].shard = {0, 1};
+  for (PeerLoad& load : loads_) {
+    load.node_shard_count = 2;
+  }
+  EXPECT_FLOAT_EQ(summarize_pipeline(peers_, 3, false).survivor_utilization, 0.75);
+  loads_[1].node_shard_count = 4;
+  EXPECT_FLOAT_EQ(summarize_pipeline(peers_, 3, false).survivor_utilization, 1);
+}
+
 TEST_F(StagePlacementTest, SilentShardHasTimeToReportASlowCall) {
   loads_[0].silent_time = 700ms;
   loads_[0].link.standing_delay_s = 0.7;
