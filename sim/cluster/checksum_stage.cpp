@@ -93,6 +93,8 @@ class ChecksumProcessor final : public StreamProcessor {
     append_bytes(snapshot, encode_state());
   }
 
+  size_t get_state_bytes() const override { return get_padding_bytes(); }
+
  private:
   struct State {
     uint64_t input_bytes = 0;
@@ -101,12 +103,14 @@ class ChecksumProcessor final : public StreamProcessor {
     uint32_t crc = 0;
   };
 
+  uint64_t get_padding_bytes() const {
+    return std::min<uint64_t>(plan_.snapshot_bytes, plan_.has_growing_snapshot ? state_.input_bytes : UINT64_MAX);
+  }
+
   Bytes encode_state() const {
     Bytes bytes;
     append_bytes(bytes, view_object(state_));
-    const uint64_t size =
-        std::min<uint64_t>(plan_.snapshot_bytes, plan_.has_growing_snapshot ? state_.input_bytes : UINT64_MAX);
-    bytes.resize(bytes.size() + size, static_cast<uint8_t>(state_.crc));
+    bytes.resize(bytes.size() + get_padding_bytes(), static_cast<uint8_t>(state_.crc));
     return bytes;
   }
 

@@ -121,11 +121,15 @@ bool Ingress::admit_quarantine(TenantUsage& tenant) const {
   return admit_event(tenant.quarantine_rate, kMaxQuarantinesPerSecond, context_.loop.get_time());
 }
 
-bool Ingress::admit_preventive_isolation(const std::string& stage_role) {
+size_t Ingress::count_primary_shards() const {
   const ClusterMap& map = context_.map.get();
+  return std::min(count_shards(map, kIngressRole), map.ingress_partitions.size());
+}
+
+bool Ingress::admit_preventive_isolation(const std::string& stage_role) {
   // Every ingress primary isolates streams after the same loss, and they share the stage's child processes.
-  const size_t primary_count = std::min(count_shards(map, kIngressRole), map.ingress_partitions.size());
-  const double share = static_cast<double>(count_shards(map, stage_role)) / static_cast<double>(primary_count);
+  const double share =
+      static_cast<double>(count_shards(context_.map.get(), stage_role)) / static_cast<double>(count_primary_shards());
   return admit_event(preventive_isolation_rate_, kMaxPreventiveIsolationsPerSecond * share, context_.loop.get_time());
 }
 

@@ -64,6 +64,8 @@ class Ingress final : public Role, LogHandler {
   bool admit_quarantine(TenantUsage& tenant) const;
   /// Limits the streams that one lost hop isolates without evidence, so that they need not wait for child processes.
   bool admit_preventive_isolation(const std::string& stage_role);
+  /// The ingress shards of the cluster that can lead a partition; at least 1.
+  size_t count_primary_shards() const;
   /// No reroute avoids the path from a sink primary to this shard, so the partitions have to move.
   void report_unreachable_from_sink();
 

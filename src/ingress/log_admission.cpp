@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "ingress/ingress.h"
 #include "storage/log_space.h"
 
 namespace eagerpipe {
@@ -13,7 +14,7 @@ namespace {
 constexpr Duration kReserveIdleTimeout = 4s;
 /// A shorter lack of space may be a backlog, which drains without the rest of the reserve.
 constexpr Duration kMinShortageTime = 1s;
-/// Suspended streams resume one at a time, so that load reports show the state of each before the next.
+/// Load reports show the state of a resumed stream within this time.
 constexpr Duration kResumeInterval = 500ms;
 /// A stream needs this many times its retained bytes to be free, so that small ones still pass a log that is filling.
 constexpr uint64_t kFreeBytesPerRetainedByte = 32;
@@ -246,7 +247,10 @@ std::string_view LogAdmission::check_route(const IngressStream& stream) {
     if (selector_.is_pipeline_full() || now < next_resume_time_) {
       return kStateFullReason;
     }
-    next_resume_time_ = now + kResumeInterval;
+    // In an interval, all shards together resume the state that a full stage has had to free, or one stream each.
+    const double fraction =
+        routes.get_state_fraction() * static_cast<double>(stream.get_ingress().count_primary_shards());
+    next_resume_time_ = now + from_seconds(to_seconds(kResumeInterval) * std::min(1.0, fraction));
   }
   return {};
 }

@@ -343,6 +343,7 @@ void RouteController::handle_move_request(const MoveRequest& request) {
   NodeSelector& selector = ingress_.get_selector();
   if (request.is_state_full && selector.is_pipeline_full()) {
     is_suspended_ = true;
+    state_fraction_ = request.state_fraction;
   } else if (request.is_state_full || request.is_sandbox_needed ||
              selector.has_move_target(request.shard, stream_.get_demand())) {
     move_request_ = request;

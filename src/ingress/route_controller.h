@@ -37,6 +37,8 @@ class RouteController {
   bool is_waiting_for_sink() const { return is_waiting_for_sink_; }
   /// The stages have no memory for the stream's state, so its route ends once the accepted chunks have results.
   bool is_suspended() const { return is_suspended_; }
+  /// Of the MoveRequest that has suspended the stream.
+  float get_state_fraction() const { return state_fraction_; }
   bool has_partial_result() const { return has_partial_result_; }
   /// Other code may have written the results after the checkpoint, so the sink compares the replay with them (I9).
   bool needs_comparison() const { return log_.get_record().analysis_revision != kAnalysisRevision; }
@@ -144,6 +146,7 @@ class RouteController {
   /// Both count since the last result.
   uint32_t failure_count_ = 0;
   uint32_t stage_failure_count_ = 0;
+  float state_fraction_ = 0;
   /// After a failure, an idle stream waits for its next chunk, which spreads the reroutes.
   bool is_lazy_ = false;
   /// For the next RouteOpen.

@@ -243,10 +243,15 @@ struct MoveRequest {
   bool is_state_full = false;
   /// Another stream waits for this route's child process. Every hop passes this request on too.
   bool is_sandbox_needed = false;
+  /// With `is_state_full`: the route's state, as a fraction of what the shard must free to have room again.
+  float state_fraction = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(shard, is_state_full, is_sandbox_needed);
+    if (is_state_full) {
+      archive(state_fraction);
+    }
   }
 };
 

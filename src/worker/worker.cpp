@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kMinBlockedBytes = 1U << 20;
 /// A route without a chunk for this time gives up its state while that keeps other streams out.
 constexpr Duration kIdleRouteTime = 4s;
+/// Without this hysteresis, a stream that has left a full shard would return at once.
+constexpr uint64_t kStateLimitPerHysteresis = 8;
 
 size_t find_stage_index(const ShardContext& context) {
   const ClusterMap& map = context.map.get();
@@ -130,10 +132,14 @@ void Worker::load_current_stage() {
   }
 }
 
+float Worker::compute_state_fraction(size_t state_bytes) const {
+  return static_cast<float>(state_bytes * kStateLimitPerHysteresis) /
+         static_cast<float>(std::max<uint64_t>(settings_.state_limit_bytes, 1));
+}
+
 void Worker::shed_state() {
   const uint64_t limit_bytes = settings_.state_limit_bytes;
-  // Without the hysteresis, a stream that has left would return at once.
-  const uint64_t resume_bytes = limit_bytes - limit_bytes / 8;
+  const uint64_t resume_bytes = limit_bytes - limit_bytes / kStateLimitPerHysteresis;
   is_state_full_ = state_bytes_ > (is_state_full_ ? resume_bytes : limit_bytes);
   uint64_t remaining_bytes = state_bytes_;
   const auto shed_route = [&](WorkerRoute& route) {

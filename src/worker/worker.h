@@ -38,6 +38,8 @@ class Worker final : public Role {
   /// A chunk that had `ingress_bytes` at ingress has given this stage `input_bytes`.
   void record_chunk(uint64_t ingress_bytes, uint64_t input_bytes);
   void change_state_bytes(size_t old_size, size_t new_size) { state_bytes_ += new_size - old_size; }
+  /// See MoveRequest::state_fraction.
+  float compute_state_fraction(size_t state_bytes) const;
   /// Logs at most one failure per maintenance interval, because one fault may fail every stream.
   void log_stage_failure(const RouteOpen& route, const RouteReset& reset);
   /// Destroys `route`.

@@ -220,7 +220,8 @@ bool WorkerRoute::request_move(bool is_state_full, bool is_sandbox_needed) {
   }
   next_move_time_ = now + kLoadControl.move_cooldown;
   has_requested_move_ = true;
-  input_->reply(MoveRequest{worker_.get_context().id, is_state_full, is_sandbox_needed});
+  input_->reply(MoveRequest{worker_.get_context().id, is_state_full, is_sandbox_needed,
+                            worker_.compute_state_fraction(state_bytes_)});
   return true;
 }
 

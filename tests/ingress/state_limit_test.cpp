@@ -1,0 +1,70 @@
+// Streams that a stage has shed at worker.state_limit_bytes resume as fast as its free memory permits.
+#include "tests/ingress/ingress_fixture.h"
+
+namespace eagerpipe::sim {
+namespace {
+
+class StateLimitTest : public IngressFixture {
+ protected:
+  static constexpr uint64_t kStateBytes = 1000;
+
+  StateLimitTest() {
+    schedule_.roles[2].node_count = 2;
+    schedule_.stages[0].snapshot_bytes = kStateBytes;
+    schedule_.shard_log_limit_bytes = 64U << 20;
+  }
+
+  void start_load(uint64_t max_stream_count_per_node) {
+    start_cluster([max_stream_count_per_node](NodeConfig& config) {
+      config.worker.state_limit_bytes = max_stream_count_per_node * kStateBytes;
+    });
+    cluster_->start_load();
+  }
+};
+
+TEST_F(StateLimitTest, ManySmallStreamsResumeSoonAfterAStageNodeHasReturned) {
+  for (int index = 0; index < 320; ++index) {
+    add_stream(30, 100, 1s, 3ms * index);
+  }
+  start_load(200);
+  simulation_.run_for(3s);
+  restart_node(cluster_->get_node("stage0-0"));
+  ASSERT_GT(sum_status_field(kIngressRole, "busy_reply_count"), 0);
+  ASSERT_TRUE(wait_for_all_results(120s));
+  EXPECT_LT(to_seconds(history_->get_max_stall()), 10);
+}
+
+TEST_F(StateLimitTest, ActiveStreamsDisplaceIdleOnesWhileAStageNodeIsDown) {
+  for (int index = 0; index < 320; ++index) {
+    index < 200 ? add_stream(2, 100, 40s, 3ms * index) : add_stream(30, 100, 1s, 3ms * index);
+  }
+  start_load(200);
+  simulation_.run_for(8s);
+  // The idle streams of the failed node get no route, so those of the other and the active ones exceed its limit.
+  cluster_->get_node("stage0-0").stop(false);
+  simulation_.run_for(25s);
+  ASSERT_GT(sum_status_field(kIngressRole, "busy_reply_count"), 0);
+  EXPECT_LT(to_seconds(history_->get_max_stall()), 10);
+}
+
+TEST_F(StateLimitTest, ResumedStreamsExceedTheLimitOnlySlightly) {
+  schedule_.partition_count = 16;
+  for (int index = 0; index < 390; ++index) {
+    add_stream(30, 100, 1s, 3ms * index);
+  }
+  start_load(220);
+  simulation_.run_for(3s);
+  cluster_->get_node("stage0-0").stop(false);
+  simulation_.run_for(3s);
+  uint64_t max_state_bytes = 0;
+  EXPECT_TRUE(poll_until(
+      [&] {
+        max_state_bytes = std::max(max_state_bytes, sum_status_field("stage0", "state_bytes"));
+        return history_->is_complete(true);
+      },
+      120s));
+  EXPECT_LE(max_state_bytes, 220 * kStateBytes * 9 / 8);
+}
+
+}  // namespace
+}  // namespace eagerpipe::sim
