@@ -37,6 +37,13 @@ nlohmann::json describe_position(const StreamInfo& info, PartitionId partition, 
   return entry;
 }
 
+/// Only a result clears a route's problem, and a stream without input gets none.
+bool is_problem_over(const IngressStream& stream) {
+  const RouteController& routes = stream.get_routes();
+  return !stream.has_pending_chunk() && is_one_of(routes.get_state(), {RouteState::kIdle, RouteState::kStreaming}) &&
+         !routes.is_failing() && !routes.get_poison_detector().has_failing_snapshot();
+}
+
 nlohmann::json describe_stream(const IngressStream& stream) {
   const StreamLog& log = stream.get_log();
   nlohmann::json entry = describe_position(log.get_record().info, log.get_partition(), log.get_accepted_position());
@@ -46,10 +53,8 @@ nlohmann::json describe_stream(const IngressStream& stream) {
     entry["checkpoint_count"] = log.get_checkpoint().position.next_sequence;
     entry["pipeline_version"] = log.get_pipeline_version();
     entry["bytes_per_s"] = stream.get_byte_rate();
-    entry["problem"] = stream.get_routes().get_problem();
-    if (stream.get_routes().get_problem().empty() && is_disconnected(stream)) {
-      entry["problem"] = "no tap is connected";
-    }
+    const std::string problem = is_problem_over(stream) ? "" : stream.get_routes().get_problem();
+    entry["problem"] = problem.empty() && is_disconnected(stream) ? "no tap is connected" : problem;
     entry["route_state"] = get_name(stream.get_routes().get_state());
     for (const ShardId hop : stream.get_routes().get_hops()) {
       entry["route"].push_back(hop.node);

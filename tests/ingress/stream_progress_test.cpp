@@ -25,6 +25,21 @@ class StreamProgressTest : public IngressFixture {
 };
 using Effect = StageDefect::Effect;
 
+TEST_F(StreamProgressTest, StreamWithoutAPendingChunkHasNoProblemAfterItsReroute) {
+  add_stream(2, 1000, 60s);
+  start_cluster();
+  cluster_->start_load();
+  // The first reroute precedes the chunk's checkpoint, and so replays it.
+  simulation_.run_for(200ms);
+  restart_node(get_hop(0));
+  ASSERT_EQ(describe_stream()["route_state"], "streaming");
+  EXPECT_EQ(describe_stream()["problem"], "");
+  ASSERT_TRUE(poll_until([&] { return describe_stream()["checkpoint_count"] == 1; }));
+  restart_node(get_hop(0));
+  ASSERT_EQ(describe_stream()["route_state"], "idle");
+  EXPECT_EQ(describe_stream()["problem"], "");
+}
+
 TEST_F(StreamProgressTest, IsolationOfALiveStreamEnds) {
   add_stream(400, 1000, 250ms);
   schedule_.stages[0].defects = {{"stream0", StageCall::kChunk, 2, Effect::kSlow, 700ms}};
