@@ -396,7 +396,8 @@ void RouteController::finish_move() {
   if (is_suspended_) {
     hops_ = {};
   }
-  is_lazy_ = move_request_.is_sandbox_needed;
+  // An idle stream would fill the next shard, which would then shed others to this one.
+  is_lazy_ = move_request_.is_sandbox_needed || move_request_.is_state_full;
   add_suspect(move_request_.shard);
   ++ingress_.get_counters().move_count;
   transition(kQueued);

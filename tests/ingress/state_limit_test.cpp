@@ -1,4 +1,4 @@
-// Streams that a stage has shed at worker.state_limit_bytes resume as fast as its free memory permits.
+// How streams continue after a stage has shed them at worker.state_limit_bytes.
 #include "tests/ingress/ingress_fixture.h"
 
 namespace eagerpipe::sim {
@@ -64,6 +64,20 @@ TEST_F(StateLimitTest, ResumedStreamsExceedTheLimitOnlySlightly) {
       },
       120s));
   EXPECT_LE(max_state_bytes, 220 * kStateBytes * 9 / 8);
+}
+
+// Only one shard exceeds its limit at first, so the pipeline is not full.
+TEST_F(StateLimitTest, IdleStreamsDoNotMoveBetweenShardsWithoutEnd) {
+  for (int index = 0; index < 401; ++index) {
+    add_stream(2, 100, 60s, 25ms * index);
+  }
+  start_load(200);
+  simulation_.run_for(25s);
+  const uint64_t move_count = sum_status_field(kIngressRole, "move_count");
+  ASSERT_GT(move_count, 0);
+  simulation_.run_for(10s);
+  EXPECT_EQ(sum_status_field(kIngressRole, "move_count"), move_count);
+  EXPECT_TRUE(wait_for_all_results(60s));
 }
 
 }  // namespace
