@@ -14,4 +14,7 @@ expires. In another it stays open with unprocessed chunks. Both then lose every 
 the tap's host, so its files are equal, and the recovered partition is empty in both. The sink may have deleted the results in both. The second history
 needs exit status 11, so the first gets it too. The message now names both possibilities.
 
-**Tests.** `test_generation_that_expired_before_a_recovery_is_no_loss`; `test_unnoticed_expiry_before_a_recovery_is_no_loss` is expected to fail.
+The same holds without an expiry: a run ends at the acceptance, and the stages may or may not finish its chunks before ingress is lost. While the sink retains the stream it could tell, but a tap's
+credential cannot read it, and the recovered partition has no record of the stream. That needs a new request from ingress to the sink, and was not built.
+
+**Tests.** `test_generation_that_expired_before_a_recovery_is_no_loss`; `test_unnoticed_expiry_before_a_recovery_is_no_loss` and `test_delivered_directory_is_no_loss_of_a_recovery` are expected to fail.

@@ -309,6 +309,22 @@ bool CaptureFile::is_preallocated() const {
          (zero_end_ > written_end_ && content_.get_offset() < zero_end_);
 }
 
+bool CaptureFile::may_end_in_payload() const {
+  return !new_capture_end_ && !reader_.is_compressed() && !filter_.ends_in_zeros() &&
+         content_.get_offset() == zero_end_ && zero_end_ == size_limit_ &&
+         zero_end_ - written_end_ <= CaptureFramer::kMaxPlausibleBytes;
+}
+
+bool CaptureFile::check_stale(uint64_t size) const {
+  if (!is_preallocated() || !may_end_in_payload() || size < zero_end_) {
+    return is_preallocated();
+  }
+  // Only a later byte makes the zeros final, so it is found first. At the same size, the reader reads nothing.
+  const uint64_t max_offset = std::min<uint64_t>(size, zero_end_ + CaptureFramer::kMaxPlausibleBytes);
+  return (size > zero_end_ && !content_.find_nonzero_end(max_offset, max_offset)) ||
+         !content_.has_only_zeros(written_end_, zero_end_);
+}
+
 ByteView CaptureFile::peek_block(uint64_t size) {
   size_limit_ = size;
   if (fingerprint_.offset >= new_capture_end_.value_or(UINT64_MAX)) {

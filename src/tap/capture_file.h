@@ -68,6 +68,10 @@ class CaptureFile {
   /// The reader has reached bytes that a writer may replace, so the file must be read again from its start when it
   /// changes.
   bool is_preallocated() const;
+  /// Those bytes are only zeros within the last record, which may instead be its payload.
+  bool may_end_in_payload() const;
+  /// Reads the file, which now has `size` bytes, to tell whether the reader must be replaced.
+  bool check_stale(uint64_t size) const;
 
   // These apply once peek_block has returned nothing.
 

@@ -75,6 +75,11 @@ std::optional<uint64_t> ContentReader::find_nonzero_end(uint64_t preferred_offse
   return nonzero_end;
 }
 
+bool ContentReader::has_only_zeros(uint64_t offset, uint64_t end_offset) const {
+  Bytes bytes(end_offset - offset);
+  return read_at(offset, bytes) == bytes.size() && to_text(bytes).find_first_not_of('\0') == std::string_view::npos;
+}
+
 RangeChecksum ContentReader::compute_checksum(uint64_t offset, uint64_t end_offset) const {
   Bytes bytes(std::min<uint64_t>(end_offset - offset, kWindowBytes));
   bytes.resize(read_at(offset, bytes));

@@ -47,6 +47,7 @@ class ContentReader {
   /// Looks ahead. Returns the offset after some byte that is not 0, preferably near `preferred_offset`, or nothing if
   /// there are only zeros up to `max_offset`. A writer that writes in order has finished all before that byte.
   std::optional<uint64_t> find_nonzero_end(uint64_t preferred_offset, uint64_t max_offset) const;
+  bool has_only_zeros(uint64_t offset, uint64_t end_offset) const;
   /// Covers at most kWindowBytes from `offset`, which may be anywhere in the file.
   RangeChecksum compute_checksum(uint64_t offset, uint64_t end_offset) const;
   bool has_range(const RangeChecksum& range) const {

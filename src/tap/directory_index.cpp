@@ -164,7 +164,8 @@ int64_t DirectoryIndex::compute_order_time_ns(const File& file) const {
 
 bool DirectoryIndex::update_unlinked_file(File& file) {
   const std::optional<FileStatus> status = get_file_status(file.get_descriptor());
-  if (!status) {
+  // An idle reader's final zeros may have been filled since.
+  if (!status || (!file.is_pending && file.sender != nullptr && file.sender->is_preallocated())) {
     return false;
   }
   file.is_pending |= status->size != file.status.size;
@@ -235,12 +236,12 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
   const std::string old_name = record.name;
   ledger_.update_record(record_id, [&](FileRecord& changed) { changed.name = entry.name; });
   const bool was_readable = file.retry_time <= Clock::now();
-  for (std::unique_ptr<CaptureFile>* reader : {&file.sender, &file.counter}) {
-    if (*reader != nullptr && (*reader)->is_preallocated()) {
-      reader->reset();
-    }
-  }
   try {
+    for (std::unique_ptr<CaptureFile>* reader : {&file.sender, &file.counter}) {
+      if (*reader != nullptr && (*reader)->check_stale(file.status.size)) {
+        reader->reset();
+      }
+    }
     if (has_shrunk || (file.sender && file.sender->check_overwritten()) ||
         (file.counter && file.counter->check_overwritten())) {
       replace_record(file);

@@ -311,7 +311,7 @@ class DirectoryReader {
   /// Whether `reader`, which is at the end of `file`, is of no use for later bytes.
   bool is_idle(const File& file, const CaptureFile& reader) const {
     const Duration age = std::chrono::system_clock::now().time_since_epoch() - Duration(file.status.change_time_ns);
-    return !is_followed_ || age > kIdleFileAge || reader.is_preallocated();
+    return !is_followed_ || age > kIdleFileAge || (reader.is_preallocated() && !reader.may_end_in_payload());
   }
 
   bool has_longer_copy(const File& file) const {

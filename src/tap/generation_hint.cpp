@@ -53,9 +53,10 @@ void GenerationHint::extend(const InputChunk& chunk) {
   }
 }
 
-GenerationHintStore::GenerationHintStore(fs::path stream_directory, const std::string& label)
+GenerationHintStore::GenerationHintStore(fs::path stream_directory, const std::string& label, bool is_directory)
     : stream_directory_(std::move(stream_directory)),
-      stream_hash_(hash_text(stream_directory_.filename().string() + label)) {}
+      stream_hash_(hash_text(stream_directory_.filename().string() + label)),
+      is_directory_(is_directory) {}
 
 fs::path GenerationHintStore::get_path(uint32_t generation, bool is_live) const {
   const uint64_t id = stream_hash_ + generation;
@@ -91,7 +92,7 @@ void GenerationHintStore::save_hint(uint32_t generation, const GenerationHint& h
 }
 
 fs::path GenerationHintStore::get_last_generation_path() const {
-  return stream_directory_ / "hints-v1" / ("last-" + std::to_string(stream_hash_));
+  return stream_directory_ / "hints-v1" / ((is_directory_ ? "last-" : "last-pipe-") + std::to_string(stream_hash_));
 }
 
 std::optional<LastGeneration> GenerationHintStore::load_last_generation() const {

@@ -53,8 +53,9 @@ struct LastGeneration {
 /// The hints of one stream name in one cluster. PrefixVerifier validates each, so failures are ignored.
 class GenerationHintStore {
  public:
-  /// `stream_directory` is that of the name's spools, in their root. `label` names the cluster and the stream.
-  GenerationHintStore(std::filesystem::path stream_directory, const std::string& label);
+  /// `stream_directory` is that of the name's spools, in their root. `label` names the cluster and the stream. A
+  /// directory's spool and the others have positions in different inputs, so each kind has its own LastGeneration.
+  GenerationHintStore(std::filesystem::path stream_directory, const std::string& label, bool is_directory);
 
   std::vector<GenerationHint> load_hints(uint32_t generation) const;
   void save_hint(uint32_t generation, const GenerationHint& hint, bool is_live) const;
@@ -67,6 +68,7 @@ class GenerationHintStore {
 
   std::filesystem::path stream_directory_;
   uint64_t stream_hash_;
+  bool is_directory_;
 };
 
 }  // namespace eagerpipe

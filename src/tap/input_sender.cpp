@@ -198,7 +198,7 @@ std::string InputSender::find_loss_of_released_input(const StreamOpened& opened)
   }
   last->is_expired = std::ranges::count(opened.generations, generation, &GenerationState::generation) == 0;
   if (last->is_expired && last->history < stream_->get_history()) {
-    return describe_loss(generation) + " in a recovery (unless it had been closed and had expired before that)";
+    return describe_loss(generation) + " in a recovery (unless the sink had all its results before that)";
   }
   last->history = std::max(last->history, stream_->get_history());
   options_.hint_store.save_last_generation(*last);

@@ -92,7 +92,7 @@ PrefixVerifier::Continuation PrefixVerifier::Continuation::advance_to(const Inpu
     return *this;
   }
   const ByteView bytes = ByteView(fragment.bytes).subspan(offset - fragment.start.offset, end_offset - offset);
-  return {end_offset, byte_count + bytes.size(), extend_stream_checksum(checksum, byte_count, bytes)};
+  return {end_offset, byte_count + bytes.size(), extend_stream_checksum(checksum, byte_count, bytes), predecessor};
 }
 
 void PrefixVerifier::add_candidate(uint64_t offset, size_t generation_index) {
@@ -189,7 +189,8 @@ void PrefixVerifier::remove_contradicted_candidates(const InputChunk& fragment) 
 }
 
 bool PrefixVerifier::may_be_continuation(const Generation& generation) const {
-  return continuation_ && !generation.hint && generation.generation > match_.generation &&
+  return continuation_ && !generation.hint && !generation.match_offset &&
+         generation.generation > continuation_->predecessor &&
          (continuation_->byte_count < kStreamHeadBytes ||
           have_equal_heads(continuation_->checksum, generation.position.stream_checksum));
 }
@@ -221,12 +222,14 @@ void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_
   if ((!has_packets && generation.position.is_closed) || get_rank(match) <= get_rank(match_)) {
     return;
   }
+  const uint32_t predecessor =
+      continuation_ && record_offset == match_.record_offset ? continuation_->predecessor : generation.generation;
   match_ = match;
   is_match_inexact_ =
       generation.position.stream_checksum != match.position.checksum &&
       (fragment.is_gap || generation.position.stream_checksum == add_drop_to_checksum(fragment.end.checksum));
   if (has_packets && start_->offset == 0 && !is_directory_) {
-    continuation_ = {record_offset, prefix.preamble.size(), extend_stream_checksum(0, 0, prefix.preamble)};
+    continuation_ = {record_offset, prefix.preamble.size(), extend_stream_checksum(0, 0, prefix.preamble), predecessor};
   }
   if (!fragment.is_gap) {
     match_.checksum = fragment.compute_checksum_at(offset);

@@ -106,6 +106,8 @@ class PrefixVerifier {
     uint64_t offset = 0;
     uint64_t byte_count = 0;
     uint64_t checksum = 0;
+    /// The first generation that ends where this starts. A later one may have only a drop count.
+    uint32_t predecessor = 0;
 
     Continuation advance_to(const InputChunk& fragment, uint64_t end_offset) const;
   };

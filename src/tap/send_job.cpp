@@ -62,6 +62,9 @@ std::optional<Error> SendJob::run() {
             Error(error.get_exit_code(), fmt::format("{}; the input continues there", error.what())));
         continue;
       }
+      if (error.get_exit_code() == ExitCode::kAccessDenied && has_live_input_ && load_other_credential()) {
+        continue;
+      }
       // A credential that never worked is a mistake, and one that stops working is being rotated.
       if (error.get_exit_code() != ExitCode::kAccessDenied || cluster_id_ == 0 || !is_input_running()) {
         throw;
@@ -82,15 +85,22 @@ bool SendJob::wait_for_credential() {
     // A stopping directory input may wait for space without end, and its files are not lost.
     is_last_attempt =
         !is_input_running() || (context_.is_stopping && std::ranges::any_of(streams_, &SendStream::is_spool_full));
-    try {
-      ClientConfig config = load_client_config(client_path_);
-      if (config.tenant == config_.tenant &&
-          config.get_credential(CredentialKind::kTap) != config_.get_credential(CredentialKind::kTap)) {
-        config_ = std::move(config);
-        return true;
-      }
-    } catch (const Error&) {  // The file is being replaced.
+    if (load_other_credential()) {
+      return true;
     }
+  }
+  return false;
+}
+
+bool SendJob::load_other_credential() {
+  try {
+    ClientConfig config = load_client_config(client_path_);
+    if (config.tenant == config_.tenant &&
+        config.get_credential(CredentialKind::kTap) != config_.get_credential(CredentialKind::kTap)) {
+      config_ = std::move(config);
+      return true;
+    }
+  } catch (const Error&) {  // The file is being replaced.
   }
   return false;
 }

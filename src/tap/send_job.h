@@ -26,6 +26,8 @@ class SendJob {
   void run_session();
   /// Keeps the live inputs spooling until the client file has another credential. Returns false if they end first.
   bool wait_for_credential();
+  /// Returns whether the client file now has another credential of the tenant.
+  bool load_other_credential();
   void set_session(std::unique_ptr<SendSession> session);
   void advance_stream(SendStream& stream);
   void advance_streams();

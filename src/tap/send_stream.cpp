@@ -76,7 +76,7 @@ void SendStream::advance(SendSession& session) {
     if (sender_end_) {
       const SenderEnd sender_end = *sender_end_;
       leave_session();
-      handle_sender_end(sender_end, now);
+      handle_sender_end(sender_end, map, now);
     }
     if (sender_ != nullptr) {
       sender_->request_turn();
@@ -123,11 +123,12 @@ void SendStream::check_ledger(SendSession& session) {
 }
 
 InputSender::Options SendStream::create_options(const std::string& name, const PendingSource* spool) {
+  const bool is_directory = spool != nullptr && spool->has_ledger();
   return {.stream = {context_.location.tenant, name},
           .max_bytes_per_s = context_.settings.max_bytes_per_s,
           .is_live = spool != nullptr,
-          .is_directory = spool != nullptr && spool->has_ledger(),
-          .hint_store = store_.get_hint_store(name),
+          .is_directory = is_directory,
+          .hint_store = store_.get_hint_store(name, is_directory),
           .uncompared_inputs = store_.get_uncompared_inputs(),
           .report_failure = [this](const Error& error) { context_.reporter->report_failure(error); },
           .handle_end =
@@ -177,7 +178,7 @@ void SendStream::continue_dry_run(SendSession& session) {
   }
 }
 
-void SendStream::handle_sender_end(const SenderEnd& sender_end, TimePoint now) {
+void SendStream::handle_sender_end(const SenderEnd& sender_end, const ClusterMap& map, TimePoint now) {
   const std::string previous_interruption = std::exchange(interruption_, {});
   if (sender_end.outcome == Outcome::kNameInUse) {
     if (!is_comparing_) {
@@ -198,8 +199,14 @@ void SendStream::handle_sender_end(const SenderEnd& sender_end, TimePoint now) {
     const Error& failure = *sender_end.failure;
     interruption_ = failure.what();
     retry_time_ = now + kInterruptionRetryDelay;
+    const PartitionInfo& partition = map.ingress_partitions[map.get_partition(context_.location.tenant, sender_name_)];
     if (failure.get_exit_code() != ExitCode::kUnavailable) {
       Reporter::print_notice(interruption_ + "; what is not accepted goes to the next generation");
+    } else if (partition.state == PartitionState::kLost) {
+      // A holder may return with its disk. After a recovery, the next sender reports what is lost.
+      if (interruption_ != previous_interruption) {
+        Reporter::print_notice("waiting: " + interruption_);
+      }
     } else if (interruption_ != previous_interruption) {
       context_.reporter->report_failure(
           {failure.get_exit_code(),

@@ -91,7 +91,7 @@ class SendStream {
   void check_ledger(SendSession& session);
   InputSender::Options create_options(const std::string& name, const PendingSource* spool);
   void continue_dry_run(SendSession& session);
-  void handle_sender_end(const SenderEnd& end, TimePoint now);
+  void handle_sender_end(const SenderEnd& end, const ClusterMap& map, TimePoint now);
   void change_name();
   void end(const std::optional<Error>& failure = {});
 

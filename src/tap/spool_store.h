@@ -62,8 +62,8 @@ class SpoolStore {
   std::string load_alternate_name() const;
   void save_alternate_name(const std::string& name) const;
   /// After identify_cluster.
-  GenerationHintStore get_hint_store(const std::string& stream_name) const {
-    return {directory_, cluster_label_ + stream_name};
+  GenerationHintStore get_hint_store(const std::string& stream_name, bool is_directory) const {
+    return {directory_, cluster_label_ + stream_name, is_directory};
   }
   UncomparedInputs& get_uncompared_inputs() { return uncompared_inputs_; }
 

@@ -21,7 +21,6 @@ from numbered_packets import (
 from stream_results import SMALL_CLUSTER
 from test_tap_connections import open_connection, start_listener
 from test_tap_directory import (
-    build_cycle,
     follow_ring_from_within_a_cycle,
     pause_within_last_packet,
     write_backlog_of_two_writers,
@@ -118,22 +117,18 @@ def test_in_place_writer_pauses_within_the_last_packet(cluster: Cluster, directo
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a generation that the recovery has lost looks the same")
-def test_unnoticed_expiry_before_a_recovery_is_no_loss(start_cluster: Callable[..., Cluster], directory: Path) -> None:
-    cluster = send_and_expire_directory(start_cluster, directory)
+def test_delivered_directory_is_no_loss_of_a_recovery(cluster: Cluster, directory: Path) -> None:
+    names = write_capture(directory, 0)
+    cluster.run("send", directory)
+    wait_for_query(cluster, names[-1])
     recover_from_loss_of_ingress(cluster)
     assert cluster.run("send", directory, check=False).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both spools of a name share their last position")
-def test_abort_of_a_pipe_of_the_same_name_is_no_loss(cluster: Cluster, directory: Path) -> None:
-    (directory / "first").write_bytes(build_capture(make_names("query", 100)))
-    cluster.run("send", directory)
-    tap = start_tap(cluster, "--stream", directory.name)
-    write_input(tap, build_capture(["pipe"]))
-    wait_for_query(cluster, "pipe")
-    tap.kill()
-    tap.wait()
-    cluster.run("stream", "abort", directory.name)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a generation that the recovery has lost looks the same")
+def test_unnoticed_expiry_before_a_recovery_is_no_loss(start_cluster: Callable[..., Cluster], directory: Path) -> None:
+    cluster = send_and_expire_directory(start_cluster, directory)
+    recover_from_loss_of_ingress(cluster)
     assert cluster.run("send", directory, check=False).returncode == 0
 
 
@@ -148,20 +143,3 @@ def test_backlog_of_two_writers_splits_no_flow(cluster: Cluster, directory: Path
 def test_ring_that_is_first_read_after_a_clock_step(cluster: Cluster, directory: Path) -> None:
     names = follow_ring_from_within_a_cycle(cluster, directory, old_cycle=2)
     assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an incomplete packet's zeros may be a preallocation")
-def test_growing_file_of_zero_payloads_is_read_once(cluster: Cluster, directory: Path) -> None:
-    names = make_names("query", 200)
-    content = build_cycle(0, names, bytes(30_000))
-    (directory / "0.pcap").write_bytes(content[:-40_000])
-    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
-
-    def count_read_bytes(name: str) -> int:
-        wait_for_query(cluster, name)
-        return int(Path(f"/proc/{tap.pid}/io").read_text().split()[1])
-
-    start_bytes = count_read_bytes(names[-3])
-    with (directory / "0.pcap").open("ab") as file:
-        file.write(content[-40_000:-10_000])
-    assert count_read_bytes(names[-2]) - start_bytes < len(content) // 2

@@ -558,3 +558,19 @@ def test_wrong_block_length_costs_only_its_own_packet(cluster: Cluster, director
     (directory / "0.pcapng").write_bytes(PCAPNG_HEADER + b"".join(blocks))
     assert cluster.run("send", directory, check=False).returncode == ExitCode.BAD_INPUT
     check_delivery(cluster, names[:10] + names[11:], dropped_count=1)
+
+
+def test_growing_file_of_zero_payloads_is_read_once(cluster: Cluster, directory: Path) -> None:
+    names = make_names("query", 200)
+    content = build_cycle(0, names, bytes(30_000))
+    (directory / "0.pcap").write_bytes(content[:-40_000])
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+
+    def count_read_bytes(name: str) -> int:
+        wait_for_query(cluster, name)
+        return int(Path(f"/proc/{tap.pid}/io").read_text().split()[1])
+
+    start_bytes = count_read_bytes(names[-3])
+    with (directory / "0.pcap").open("ab") as file:
+        file.write(content[-40_000:-10_000])
+    assert count_read_bytes(names[-2]) - start_bytes < len(content) // 2

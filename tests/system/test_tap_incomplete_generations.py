@@ -22,6 +22,12 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     return start_cluster(SMALL_CLUSTER)
 
 
+@pytest.fixture
+def directory(tmp_path: Path) -> Path:
+    (tmp_path / "captures").mkdir()
+    return tmp_path / "captures"
+
+
 def send_from_other_host(cluster: Cluster, tmp_path: Path, names: list[str]) -> tuple[int, str]:
     path = tmp_path / "stdin"
     path.write_bytes(build_capture(names))
@@ -132,9 +138,7 @@ def test_rerun_reports_a_lost_first_generation(cluster: Cluster, tmp_path: Path,
     assert send_from_other_host(cluster, tmp_path, ["unrelated"])[0] == 0
 
 
-def test_directory_reports_that_an_abort_has_discarded_its_files(cluster: Cluster, tmp_path: Path) -> None:
-    directory = tmp_path / "captures"
-    directory.mkdir()
+def test_directory_reports_that_an_abort_has_discarded_its_files(cluster: Cluster, directory: Path) -> None:
     names = write_capture(directory, 0)
     tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
     wait_for_query(cluster, names[-1])
@@ -153,9 +157,7 @@ def test_directory_reports_that_an_abort_has_discarded_its_files(cluster: Cluste
     check_delivery(cluster, names, error_count=1)
 
 
-def test_abort_of_another_input_does_not_fail_a_directory(cluster: Cluster, tmp_path: Path) -> None:
-    directory = tmp_path / "captures"
-    directory.mkdir()
+def test_abort_of_another_input_does_not_fail_a_directory(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
     names = write_capture(directory, 0)
     cluster.run("send", directory)
     check_delivery(cluster, names)
@@ -164,9 +166,7 @@ def test_abort_of_another_input_does_not_fail_a_directory(cluster: Cluster, tmp_
     cluster.run("send", directory)
 
 
-def test_directory_reports_that_a_recovery_has_lost_its_files(cluster: Cluster, tmp_path: Path) -> None:
-    directory = tmp_path / "captures"
-    directory.mkdir()
+def test_directory_reports_that_a_recovery_has_lost_its_files(cluster: Cluster, directory: Path) -> None:
     write_capture(directory, 0)
     accept_without_results(cluster, lambda: cluster.run("send", directory))
     recover_from_loss_of_ingress(cluster)
@@ -180,10 +180,8 @@ def test_directory_reports_that_a_recovery_has_lost_its_files(cluster: Cluster, 
 
 @pytest.mark.parametrize("backup_content", ["nothing", "closed_generation", "open_generation"])
 def test_directory_reports_that_a_restore_has_lost_its_files(
-    cluster: Cluster, tmp_path: Path, backup_content: str
+    cluster: Cluster, directory: Path, tmp_path: Path, backup_content: str
 ) -> None:
-    directory = tmp_path / "captures"
-    directory.mkdir()
     names = write_capture(directory, 0) if backup_content != "nothing" else []
     if backup_content == "open_generation":
         tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
@@ -205,9 +203,10 @@ def test_directory_reports_that_a_restore_has_lost_its_files(
 
 
 @pytest.mark.parametrize("later_event", ["close", "other_host", "interrupted_run"])
-def test_later_event_hides_no_loss_of_a_restore(cluster: Cluster, tmp_path: Path, later_event: str) -> None:
-    directory, other_directory = tmp_path / "captures", tmp_path / "other/captures"
-    directory.mkdir()
+def test_later_event_hides_no_loss_of_a_restore(
+    cluster: Cluster, directory: Path, tmp_path: Path, later_event: str
+) -> None:
+    other_directory = tmp_path / "other/captures"
 
     def kill_after_next_update(tap: subprocess.Popen[bytes], add_input: Callable[[], object]) -> None:
         (last_path,) = (tmp_path / "state").rglob("last-*")
@@ -243,12 +242,9 @@ def test_later_event_hides_no_loss_of_a_restore(cluster: Cluster, tmp_path: Path
 
 
 def test_abort_of_another_input_does_not_fail_an_expired_directory(
-    start_cluster: Callable[..., Cluster], tmp_path: Path
+    expired_cluster: Cluster, directory: Path, tmp_path: Path
 ) -> None:
-    directory = tmp_path / "captures"
-    directory.mkdir()
-    cluster = send_and_expire_directory(start_cluster, directory)
-    cluster.run("send", directory)
+    cluster = expired_cluster
     (tmp_path / "other").write_bytes(build_capture(["other"]))
     accept_without_results(cluster, lambda: cluster.run("send", "--stream", "captures", tmp_path / "other"))
     cluster.run("stream", "abort", "captures")
@@ -265,15 +261,17 @@ def send_and_expire_directory(start_cluster: Callable[..., Cluster], directory: 
     return cluster
 
 
-def test_generation_that_expired_before_a_recovery_is_no_loss(
-    start_cluster: Callable[..., Cluster], tmp_path: Path
-) -> None:
-    directory = tmp_path / "captures"
-    directory.mkdir()
+@pytest.fixture
+def expired_cluster(start_cluster: Callable[..., Cluster], directory: Path) -> Cluster:
+    """A run of `directory` has noticed that its generation has expired."""
     cluster = send_and_expire_directory(start_cluster, directory)
     cluster.run("send", directory)
-    recover_from_loss_of_ingress(cluster)
-    cluster.run("send", directory)
+    return cluster
+
+
+def test_generation_that_expired_before_a_recovery_is_no_loss(expired_cluster: Cluster, directory: Path) -> None:
+    recover_from_loss_of_ingress(expired_cluster)
+    expired_cluster.run("send", directory)
 
 
 def test_spool_without_its_progress_and_first_segment_fails_the_run(cluster: Cluster, tmp_path: Path) -> None:
@@ -315,3 +313,37 @@ def test_python_continues_a_short_generation_of_send(cluster: Cluster, tmp_path:
         send_with_python(cluster, names)
     assert send_from_other_host(cluster, tmp_path, names)[0] == 0
     check_delivery(cluster, names)
+
+
+def test_abort_of_a_pipe_of_the_same_name_is_no_loss(cluster: Cluster, directory: Path) -> None:
+    (directory / "first").write_bytes(build_capture(make_names("query", 100)))
+    cluster.run("send", directory)
+    tap = start_tap(cluster, "--stream", directory.name)
+    write_input(tap, build_capture(["pipe"]))
+    wait_for_query(cluster, "pipe")
+    tap.kill()
+    tap.wait()
+    cluster.run("stream", "abort", directory.name)
+    assert cluster.run("send", directory, check=False).returncode == 0
+
+
+def test_pipe_of_the_same_name_hides_no_loss_of_a_directory(cluster: Cluster, directory: Path) -> None:
+    write_capture(directory, 0)
+    accept_without_results(cluster, lambda: cluster.run("send", directory))
+    recover_from_loss_of_ingress(cluster)
+    cluster.run("send", "--stream", directory.name, "-", input=build_capture(["pipe"]), text=False)
+    assert cluster.run("send", directory, check=False).returncode == ExitCode.UNAVAILABLE
+
+
+def test_rerun_finds_a_python_continuation_before_a_drop_count(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("query", 2000)
+    tap = start_tap(cluster)
+    write_input(tap, build_capture(names[:100]) + build_records(names[100:101])[:20])
+    wait_for_query(cluster, names[99])
+    tap.kill()
+    tap.wait()
+    cluster.run("stream", "close", "stdin")
+    send_with_python(cluster, names)
+    (tmp_path / "stdin").write_bytes(build_capture(names))
+    cluster.run("send", "--chunk-bytes", 20_000, tmp_path / "stdin")
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)

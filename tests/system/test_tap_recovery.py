@@ -158,6 +158,41 @@ def test_revoked_tap_spools_until_its_file_has_a_new_credential(cluster: Cluster
     assert {event["generation"] for event in cluster.read_results(1, "--all-tenants")} == {0}
 
 
+def test_credential_that_is_rotated_before_the_first_contact(cluster: Cluster, tmp_path: Path) -> None:
+    client = issue_credential(cluster, tmp_path / "tap.toml")
+    new_client = issue_credential(cluster, tmp_path / "new.toml")
+    cluster.run("credential", "revoke", tomllib.loads(client.read_text())["credentials"]["tap"])
+    cluster.down()
+    tap = start_tap(cluster, client=client)
+    write_input(tap, build_capture(["before"]))
+    wait_until(lambda: list_segments(tmp_path, "before"), "the input is spooled")
+    new_client.replace(client)
+    cluster.up()
+    wait_until(lambda: tap.poll() is not None or "stdin" in cluster.run("stream", "list").stdout, "the tap has a reply")
+    assert finish_tap(tap)[0] == 0
+    check_delivery(cluster, ["before"])
+
+
+def test_partition_whose_disks_return_is_no_loss(cluster: Cluster) -> None:
+    tap = start_tap(cluster)
+    write_input(tap, build_capture(["before"]))
+    wait_for_query(cluster, "before")
+    cluster.down()
+    directories = [Path(node["data_directory"]) for node in cluster.get_nodes("ingress")]
+    for directory in directories:
+        directory.rename(f"{directory}.real")
+    cluster.run("up", "--detach", check=False)
+    wait_for_message(tap, "every copy of ingress partition")
+    cluster.down()
+    for directory in directories:
+        shutil.rmtree(directory)
+        Path(f"{directory}.real").rename(directory)
+    cluster.up()
+    write_input(tap, build_records(["after"]))
+    assert finish_tap(tap)[0] == 0
+    check_delivery(cluster, ["before", "after"])
+
+
 def test_running_tap_continues_in_a_cluster_with_new_data_directories(cluster: Cluster) -> None:
     tap = start_tap(cluster)
     write_input(tap, build_capture(["before"]))

@@ -82,7 +82,7 @@ class CaptureFileTest : public testing::TestWithParam<Format> {
     ASSERT_TRUE(capture.starts_with(records));
     ASSERT_TRUE(file->is_truncated() || file->describe_damage().empty()) << file->describe_damage();
     std::fstream(path, std::ios::in | std::ios::out) << content;
-    if (file->is_preallocated() || file->check_overwritten()) {
+    if (file->check_stale(std::max(first_bytes, content.size())) || file->check_overwritten()) {
       file = open_file();
       records.clear();
     }
@@ -134,6 +134,23 @@ TEST_P(PcapFileTest, OnlyAWholePayloadOfZerosIsNoPreallocation) {
     const auto file = open_file();
     EXPECT_EQ(read_records(*file, written.size()), payload_bytes == 9000 ? written : content);
     EXPECT_EQ(file->is_preallocated(), payload_bytes < 9000);
+  }
+}
+
+TEST_P(PcapFileTest, IncompletePayloadOfZerosIsKeptOnlyIfItIsFinal) {
+  const std::string header = content + encode_text(1'700'000'000U, 20U, 9000U, 9000U);
+  const std::string written = header + std::string(8000, 0);
+  const std::vector<std::pair<std::string, bool>> staleness_by_payload{{std::string(8000, 0), false},
+                                                                       {std::string(8999, 0) + 'x', false},
+                                                                       {std::string(8500, 0), true},
+                                                                       {'x' + std::string(7999, 0), true},
+                                                                       {'x' + std::string(8998, 0) + 'x', true}};
+  for (const auto& [payload, is_stale] : staleness_by_payload) {
+    std::ofstream(path) << written;
+    const auto file = open_file();
+    read_records(*file, written.size());
+    std::ofstream(path) << header << payload;
+    EXPECT_EQ(file->check_stale(header.size() + payload.size()), is_stale) << payload.size();
   }
 }
 
