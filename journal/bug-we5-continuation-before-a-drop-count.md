@@ -9,3 +9,6 @@
 **Fix.** A continuation may be any unmatched generation after the first that ends at its start.
 
 **Test.** `test_rerun_finds_a_python_continuation_before_a_drop_count`.
+
+**Open.** The tester's random reruns by both clients repeat packets in the same 9 of 500 scenarios before and after this fix. In the one that was traced, a pipe ends within a Python continuation of under 4,096 bytes, which has no
+checksum before its end. No fix was attempted. `test_input_that_ends_within_a_short_python_continuation` is expected to fail.

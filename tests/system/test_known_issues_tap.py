@@ -26,7 +26,7 @@ from test_tap_directory import (
     write_backlog_of_two_writers,
 )
 from test_tap_identity import write_capture
-from test_tap_incomplete_generations import recover_from_loss_of_ingress, send_and_expire_directory
+from test_tap_incomplete_generations import recover_from_loss_of_ingress, send_and_expire_directory, send_with_python
 from test_tap_recovery import start_tap, write_input
 
 
@@ -142,4 +142,13 @@ def test_backlog_of_two_writers_splits_no_flow(cluster: Cluster, directory: Path
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an earlier time marks the old capture's rest")
 def test_ring_that_is_first_read_after_a_clock_step(cluster: Cluster, directory: Path) -> None:
     names = follow_ring_from_within_a_cycle(cluster, directory, old_cycle=2)
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a generation has a checksum only at its end")
+def test_input_that_ends_within_a_short_python_continuation(cluster: Cluster) -> None:
+    names = make_names("query", 110)
+    for count in (100, 110):
+        send_with_python(cluster, names[:count])
+    send_pipe(cluster, names[:105])
     assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
