@@ -94,6 +94,22 @@ def test_tap_displaces_no_running_tap(cluster, capture):
     assert running_tap.poll() is None
 
 
+@pytest.mark.parametrize("other_tap_state", ["exited", "running", "has_sent"])
+def test_disconnected_tap_continues_only_after_a_tap_that_has_changed_nothing(cluster, other_tap_state):
+    client = eagerpipe.Cluster(cluster.directory)
+    with eagerpipe.Tap(client, "stream") as tap:
+        tap.send_chunk(build_capture(["first"]))
+    with eagerpipe.Tap(client, "stream") as other_tap:
+        if other_tap_state == "has_sent":
+            other_tap.send_chunk(build_record("other"))
+        if other_tap_state != "running":
+            other_tap.disconnect()
+            wait_until(lambda: "no tap is connected" in cluster.run("stream", "describe", "stream").stdout, "no tap")
+        with nullcontext() if other_tap_state == "exited" else pytest.raises(eagerpipe.Error, match="another|changed"):
+            tap.send_chunk(build_record("last"), is_last=True)
+    assert ("last" in read_delivery(cluster).counts) == (other_tap_state == "exited")
+
+
 def start_proxy(address, forward_request=bytes, forward_response=bytes):
     """Returns the address of a proxy for one connection."""
     server = socket.create_server(("127.0.0.1", 0))

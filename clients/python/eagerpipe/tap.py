@@ -30,6 +30,10 @@ _FORK_SESSION_INCREMENT = 1 << 20
 _taps: "weakref.WeakSet[Tap]" = weakref.WeakSet()
 
 
+class _SupersededError(ConnectionError):
+    """Another tap has opened the stream while this one was disconnected. It may have exited without a chunk."""
+
+
 class Tap:
     """Opens the latest generation of `name`. Sending continues at `position`. It displaces no running tap."""
 
@@ -47,7 +51,7 @@ class Tap:
         self._name = name
         self._tap_id = secrets.randbits(64) | 1
         self._session = 0
-        self._is_opened = self._is_open_on_link = False
+        self._is_opened = self._is_open_on_link = self._is_superseded = False
         self._link: Link | None = None
         # The addresses of the latest attempt to connect.
         self._primary: tuple[Address, ...] = ()
@@ -79,7 +83,7 @@ class Tap:
     def _request_next_generation(self) -> None:
         self.disconnect()
         self.generation += 1
-        self._is_opened = False
+        self._is_opened = self._is_superseded = False
         self._run(lambda link: True)
 
     def send_chunk(self, data: bytes, is_last: bool = False) -> None:
@@ -187,13 +191,20 @@ class Tap:
     def _open(self, link: Link) -> bool:
         """Returns False after a busy reply."""
         self._session += 1
-        numbers = pack("IQI??B", self.generation, self._tap_id, self._session, self._is_opened, True, _CRC32_PAIR)
+        is_reconnect = self._is_opened and not self._is_superseded
+        numbers = pack("IQI??B", self.generation, self._tap_id, self._session, is_reconnect, True, _CRC32_PAIR)
         numbers += pack("??", False, self._is_stored_input)
         link.send_item(_OPEN_STREAM, pack_string(self._cluster.tenant) + pack_string(self._name) + numbers)
-        if opened := _wait_for_reply(link):
+        try:
+            opened = _wait_for_reply(link)
+        except _SupersededError:
+            self._is_superseded = True
+            raise
+        if opened:
+            self._is_superseded = False
             generation, position = opened.read_number("I"), Position(*opened.read_numbers("QQQ?"))
             if opened.read_number("?"):
-                raise ConnectionError(f"another tap is sending stream {self._name!r}")
+                raise (Error if self._is_opened else ConnectionError)(f"another tap is sending stream {self._name!r}")
             if self._is_opened and position not in (self.position, self._unconfirmed_end):
                 raise Error(f"stream {self._name!r} was changed while the tap was disconnected")
             self._generations, has_mappings = _read_generations(opened)
@@ -269,7 +280,9 @@ def _read_generations(opened: Reader) -> tuple[list[Generation], bool]:
 def _check_refusal(reply_type: int, reader: Reader) -> None:
     if reply_type == _STREAM_REFUSED:
         reader.read_number("B")
-        raise Error(reader.read_string())
+        message = reader.read_string()
+        may_reopen = not reader.is_at_end() and reader.read_number("?")
+        raise (_SupersededError if may_reopen else Error)(message)
 
 
 def _wait_for_reply(link: Link) -> Reader | None:
