@@ -10,28 +10,36 @@ namespace {
 constexpr size_t kPoolBytes = 128U << 20;
 /// A cluster that has never answered is probably not running.
 constexpr Duration kFirstContactTimeout = 10s;
+constexpr Duration kSharedMapInterval = 50ms;
 
 }  // namespace
 
-ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind kind, Duration timeout)
+ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind kind, Duration timeout,
+                                     const SharedMap* shared_map)
     : tcp_network_(loop_),
       tls_network_(config.ca_file.empty()
                        ? nullptr
                        : std::make_unique<TlsNetwork>(loop_, tcp_network_, TlsFiles{.authority = config.ca_file})),
       pool_(kPoolBytes, false),
       transport_(loop_, tls_network_ ? *tls_network_ : tcp_network_, pool_, {}, config.get_credential(kind)),
-      map_client_(loop_, transport_, map_, config.seeds,
-                  [this](const LinkError& error) {
-                    last_error_ = error.message;
-                    if (error.is_refused) {
-                      fail(ExitCode::kAccessDenied, error.message);
-                    } else if (is_lineage_replaced()) {
-                      fail(ExitCode::kUnavailable, error.message);
-                    }
-                  }),
+      shared_map_(shared_map),
       timeout_(timeout),
       start_time_(loop_.get_time()),
-      map_timeout_(loop_, [this] { check_first_contact(); }) {
+      map_timeout_(loop_, [this] { check_first_contact(); }),
+      shared_map_timer_(loop_, [this] { read_shared_map(); }) {
+  if (shared_map != nullptr) {
+    map_.update(shared_map->get_state().map);
+    shared_map_timer_.start_periodic(kSharedMapInterval);
+    return;
+  }
+  map_client_.emplace(loop_, transport_, map_, config.seeds, [this](const LinkError& error) {
+    last_error_ = error.message;
+    if (error.is_refused) {
+      fail(ExitCode::kAccessDenied, error.message);
+    } else if (is_lineage_replaced()) {
+      fail(ExitCode::kUnavailable, error.message);
+    }
+  });
   if (timeout > 0s) {
     map_timeout_.start_after(std::min(timeout, kFirstContactTimeout));
   }
@@ -44,7 +52,7 @@ void ClusterConnection::check_first_contact() {
   }
   // The name service has timeouts of its own.
   const TimePoint progress_time =
-      std::max({start_time_, map_client_.get_input_time(), tcp_network_.get_resolver().get_first_lookup_time()});
+      std::max({start_time_, map_client_->get_input_time(), tcp_network_.get_resolver().get_first_lookup_time()});
   // A late answer to a handshake shows a running cluster behind a slow network.
   const bool has_late_answer = transport_.get_answer_delay() > 0s;
   const TimePoint deadline = progress_time + (has_late_answer ? timeout_ : std::min(timeout_, kFirstContactTimeout));
@@ -53,6 +61,27 @@ void ClusterConnection::check_first_contact() {
   } else {
     fail(ExitCode::kUnreachable,
          description + (tls_network_ ? "" : "; if it uses TLS, the client configuration needs ca_file"));
+  }
+}
+
+void ClusterConnection::read_shared_map() {
+  SharedMap::State state = shared_map_->get_state();
+  map_.update(std::move(state.map));
+  if (state.failure) {
+    fail(state.failure);
+  }
+}
+
+void ClusterConnection::publish_map(SharedMap& shared_map, const std::function<bool()>& is_done) {
+  Timer poll_timer(loop_, [this] { stop(); });
+  poll_timer.start_periodic(kSharedMapInterval);
+  while (!is_done() && !failure_) {
+    try {
+      loop_.run();
+    } catch (const std::exception&) {
+      fail(std::current_exception());
+    }
+    shared_map.set_state({map_.get_shared(), is_cluster_empty(), failure_});
   }
 }
 

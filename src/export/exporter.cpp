@@ -88,11 +88,11 @@ ConsumerOptions make_consumer_options(const ExportOptions& options, size_t job_i
 class ExportJob {
  public:
   ExportJob(const ClientConfig& config, const ExportOptions& options, size_t job_index, ExportTarget& target,
-            const Predecessors& predecessors, MissingResultsPolicy& policy)
+            const Predecessors& predecessors, MissingResultsPolicy& policy, const SharedMap& shared_map)
       : is_once_(options.is_once),
         limits_(target.get_batch_limits()),
         writer_(target.create_writer({job_index, options.job_count})),
-        connection_(config, options.credential_kind, options.timeout),
+        connection_(config, options.credential_kind, options.timeout, &shared_map),
         reader_(
             connection_, make_consumer_options(options, job_index, predecessors), is_once_ ? options.timeout : 0s,
             [this, &predecessors](const ResultHeader& header, std::optional<ByteView> lines) {
@@ -101,9 +101,7 @@ class ExportJob {
             [this, &predecessors, &policy](const ResultsMissing& missing) {
               add_missing_results(missing, predecessors, policy);
             },
-            predecessors.add_unfinished_lines(target.get_initial_state().partitions)) {
-    connection_.get_map().update(options.initial_map);
-  }
+            predecessors.add_unfinished_lines(target.get_initial_state().partitions)) {}
 
   void run(const std::atomic<bool>& is_stopping, std::atomic<uint64_t>& progress_count) {
     reader_.share_progress(progress_count);
@@ -246,19 +244,25 @@ void export_results(const ClientConfig& config, const ExportOptions& options, Ex
   std::atomic<uint64_t> progress_count = 0;
   std::mutex failure_mutex;
   std::exception_ptr first_failure;
+  ClusterConnection map_connection(config, options.credential_kind, options.timeout);
+  map_connection.get_map().update(options.initial_map);
+  SharedMap shared_map(options.initial_map);
+  std::atomic<size_t> running_job_count = options.job_count;
   std::vector<std::jthread> threads;
   threads.reserve(options.job_count);
   for (size_t index = 0; index < options.job_count; ++index) {
     threads.emplace_back([&, index] {
       try {
-        ExportJob(config, options, index, target, predecessors, policy).run(is_stopping, progress_count);
+        ExportJob(config, options, index, target, predecessors, policy, shared_map).run(is_stopping, progress_count);
       } catch (const std::exception&) {
         const std::scoped_lock lock(failure_mutex);
         first_failure = first_failure ? first_failure : std::current_exception();
         is_stopping = true;
       }
+      --running_job_count;
     });
   }
+  map_connection.publish_map(shared_map, [&] { return running_job_count == 0; });
   threads.clear();
   if (first_failure) {
     std::rethrow_exception(first_failure);

@@ -11,7 +11,7 @@ namespace eagerpipe {
 struct ExportOptions {
   CredentialKind credential_kind = CredentialKind::kConsumer;
   Subscribe subscription;
-  /// The jobs start with it. On a slow network, one job's results could keep another from getting its first map.
+  /// The jobs start with it. On a slow network, their results could delay a first map.
   std::shared_ptr<const ClusterMap> initial_map = std::make_shared<ClusterMap>();
   /// Threads, each with its own share of the partitions.
   size_t job_count = 8;

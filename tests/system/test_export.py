@@ -3,6 +3,7 @@
 import random
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from conftest import ExitCode, wait_until
@@ -55,6 +56,22 @@ def test_killed_exporter_leaves_each_event_once_in_files(start_cluster, tmp_path
 def test_killed_exporter_leaves_each_event_once_in_postgresql(start_cluster, tmp_path, database):
     cluster, arguments, expected = export_with_kills(start_cluster, tmp_path, database.url)
     assert export_rest(cluster, arguments, database.read_events) == expected
+
+
+def test_jobs_share_one_link_for_the_map(start_cluster, tmp_path):
+    """A copy of a failover's updates for each job would fill a slow link for over 10 s."""
+    cluster = start_cluster(SMALL_CLUSTER)
+    cluster.wait_until_healthy()
+    exporter = cluster.start("export", "--consumer", "archive", "--to", tmp_path / "output", "--jobs", 2)
+    sink_names = [node["name"] for node in cluster.get_nodes("sink")]
+
+    def has_one_other_link() -> bool:
+        shards = [shard for name in sink_names for shard in cluster.request(name, "/shards/status", {})]
+        paths = Path(f"/proc/{exporter.pid}/fd").iterdir()
+        socket_count = sum(path.is_socket() for path in paths)
+        return socket_count - 1 == sum(shard["subscription_count"] for shard in shards) > len(sink_names)
+
+    wait_until(has_one_other_link, "the exporter has one link beside its jobs' subscriptions")
 
 
 def test_hostile_text_stays_text_and_newer_exporter_takes_over(start_cluster, capture, database):
