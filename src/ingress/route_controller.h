@@ -113,8 +113,8 @@ class RouteController {
   /// The route has ended for lack of space in the sink, which is no failure.
   void wait_for_sink(bool has_space);
   void add_suspect(ShardId shard);
-  /// Returns false if the stream has left a slow hop of the same stage since its last result. Its own chunk may then be
-  /// what makes each hop slow, and must not be restarted forever.
+  /// Returns false if the stream has left a slow node of that stage, which still runs, since its last result. Its chunk
+  /// may then be what makes each hop slow, and must not be restarted forever.
   bool record_slow_hop(ShardId hop);
   PoisonDetector::Action diagnose_reset(const RouteReset& reset);
   /// Runs the stage in a child process until a checkpoint at or after `end_sequence`. Returns false if it already does.

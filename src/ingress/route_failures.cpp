@@ -30,7 +30,8 @@ void RouteController::await_reset() {
 }
 
 void RouteController::handle_reset(const RouteReset& reset) {
-  if (reset.cause == Cause::kHopSlow && !record_slow_hop(reset.suspect)) {
+  // A route that has not attached has sent no chunk that could make the hop slow, and it cannot move.
+  if (reset.cause == Cause::kHopSlow && !record_slow_hop(reset.suspect) && state_ != kOpening) {
     handle_move_request({.shard = reset.suspect});
     return;
   }
@@ -183,9 +184,12 @@ void RouteController::quarantine_chunk(const RouteReset& reset) {
 
 bool RouteController::record_slow_hop(ShardId hop) {
   const std::vector<NodeInfo>& nodes = ingress_.get_context().map.get().nodes;
-  const auto has_same_role = [&](NodeId node) { return nodes[node].role == nodes[hop.node].role; };
+  // A node that has failed since was not slowed by a chunk.
+  const auto is_slow_peer = [&](NodeId node) {
+    return nodes[node].role == nodes[hop.node].role && nodes[node].is_running();
+  };
   // The reporter's map may be newer, and have more nodes.
-  if (hop.node >= nodes.size() || std::ranges::any_of(slow_nodes_, has_same_role)) {
+  if (hop.node >= nodes.size() || std::ranges::any_of(slow_nodes_, is_slow_peer)) {
     return false;
   }
   slow_nodes_.push_back(hop.node);

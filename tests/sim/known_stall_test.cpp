@@ -88,6 +88,20 @@ TEST(StallTest, NewStreamsOpenBesideAStageNodeWithSlowPorts) {
   EXPECT_LE(report["metrics"]["max_stall_s"].get<double>(), 10);
 }
 
+// The second node slows down just before the first one's streams are rerouted, so some routes open through it.
+TEST(StallTest, ReroutedStreamsLeaveASlowNodeOfTheSameStage) {
+  constexpr std::string_view kPatch = R"({
+    "duration_s": 8, "drain_timeout_s": 60, "partition_count": 32,
+    "faults": [
+      {"at_s": 3, "action": "crash_node", "target": {"roles": ["decode"], "select": "first"}},
+      {"at_s": 3.85, "action": "set_port_rate", "rate_factor": 0.01, "target": {"roles": ["decode"],
+       "select": "busiest_never_failed"}}]})";
+  for (int seed_offset = 0; seed_offset < 8; ++seed_offset) {
+    const double stall_s = run_patched_scenario(kPatch, spdlog::level::off, seed_offset)["metrics"]["max_stall_s"];
+    EXPECT_LE(stall_s, 10) << "seed offset " << seed_offset;
+  }
+}
+
 // The streams' results take under half of the ports of two sinks. Those of the bulk streams are retained.
 TEST(StallTest, BackfillOnSlowSinkPortsLetsStreamsCatchUp) {
   const bench::Report report = run_patched_scenario(R"({
