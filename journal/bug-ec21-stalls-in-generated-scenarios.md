@@ -77,6 +77,7 @@ Each range was run once, without its references, so the p99 was not judged. No r
 | 9,500,001 to 9,500,200 | The later fixes, with the smaller window on more links | 4 | 35 |
 | 9,600,001 to 9,600,200 | The later fixes | 3 | 28 |
 | 9,700,001 to 9,700,200 | The last fixes, without that for a second slow node | 3 | 32 |
+| 9,800,001 to 9,800,107 | The last fixes | 3 | 21 |
 
 The zero was chance: the code before the later fixes also exceeds 10 s in six of those seven scenarios, four of them with other random seeds.
 
@@ -87,6 +88,7 @@ The zero was chance: the code before the later fixes also exceeds 10 s in six of
 | 9700180 | 16.2 s | A second slow node in a stage |
 | 9700056 | 11.1 s | One node of five roles crashes. An elephant replays 1.9 MB twice, because a hop closes its first new route, and the second replay takes 6 s |
 | 9700062 | 10.2 s | Four failures in a row hit one stream: ingress and sink nodes with 2 and 3% of their ports, a slow stage node, and a paused sink |
+| 9800040, 9800081, 9800097 | 10.6, 12.0, 12.4 s | Not traced. The worst stream waited for acceptance, in the first two with busy replies |
 
 The next table has every miss of the ranges from 9,600,001 and 9,700,001. The metric counts the bytes that meet a deadline. "Delivered" is the same streams' lowest ratio of delivered to due
 bytes in 3 s around a missed window. The streams, the wait (before or after acceptance) and the fullest port of a healthy node are those of the worst window.
@@ -159,6 +161,8 @@ Causes were assigned from these figures alone:
 | 9700186 | 0.72 | 1.117 | 303 | after | ingress 96% | Metric |
 | 9700195 | 0.65 | 0.911 | 402 | after | reassembly 100% | Metric |
 | 9700200 | 0.26 | 0.848 | 32 | after | ingress 100% | Metric |
+
+In the range from 9,800,001, 19 of the 21 misses delivered at least 80%. The others are 9800014, 9800081, which were not traced.
 
 The elephants' p99 in `ingress_overload` (limit 250 ms) was 157 to 253 ms in five seeds before these fixes, and 164 to 472 ms after. One seed of each
 five misses the limit, so no single fix could be blamed. Release 0.2.0 was not run for comparison.

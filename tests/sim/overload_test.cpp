@@ -51,11 +51,13 @@ double measure_stall_beyond_sink_ports_s(double port_rate_mbit_s, int seed_offse
   return groups["steady"]["max_stall_s"];
 }
 
-TEST(OverloadTest, SurgeBeyondSinkPortsIsRefusedAndStallsNoOtherTenant) {
-  for (int seed_offset = 0; seed_offset < 3; ++seed_offset) {
-    EXPECT_LT(measure_stall_beyond_sink_ports_s(5, seed_offset), 10) << "seed offset " << seed_offset;
-  }
+using SinkPortOverloadTest = testing::TestWithParam<int>;
+
+TEST_P(SinkPortOverloadTest, SurgeBeyondSinkPortsIsRefusedAndStallsNoOtherTenant) {
+  EXPECT_LT(measure_stall_beyond_sink_ports_s(5, GetParam()), 10);
 }
+
+INSTANTIATE_TEST_SUITE_P(SeedOffsets, SinkPortOverloadTest, testing::Range(0, 40));
 
 // The first tenant alone takes over 80% of these ports.
 TEST(OverloadKnownIssue, SurgeBeyondVerySlowSinkPortsStallsNoOtherTenant) {
