@@ -18,7 +18,9 @@ namespace {
 bool GapDetector::TenantRead::is_next_result(const ResultHeader& header) const {
   const bool is_first = header.sequence == 0 && header.piece_index == 0;
   if (!previous_result) {
-    return is_first || is_start_unknown || end == Position(header.stream.generation, header.sequence);
+    // A notice has no piece index, so the deletion of earlier pieces may have overtaken the read.
+    return is_first || is_start_unknown ||
+           (header.piece_index == 0 && end == Position(header.stream.generation, header.sequence));
   }
   const ResultHeader& previous = *previous_result;
   if (previous.stream_id != header.stream_id) {
@@ -43,7 +45,7 @@ void GapDetector::check_result(const ResultHeader& header) {
     throw_gap_error();
   }
   read.previous_result = header;
-  if (!read.end || header.stream.generation >= read.end->first) {
+  if (header.stream.generation >= read.end.first) {
     read.end = {header.stream.generation, header.sequence + (header.is_partial ? 0 : 1)};
     read.is_open = !header.is_last;
   }
@@ -57,15 +59,12 @@ void GapDetector::check_missing_results(const ResultsMissing& missing, bool is_c
   if (!is_caught_up) {
     read.is_start_unknown = !missing.is_stream_deleted;
   }
-  if (missing.is_stream_deleted) {
-    const Position end(missing.stream.generation, missing.next_sequence);
-    const Position position = read.end.value_or(Position());
-    // The sink forgets a stream only after its last result.
-    if (is_caught_up && (end > position || (end < position && read.is_open))) {
-      throw_gap_error();
-    }
-    read.end = std::max(position, end);
+  const Position end(missing.stream.generation, missing.next_sequence);
+  // The sink forgets a stream only after its last result.
+  if (is_caught_up && (end > read.end || (missing.is_stream_deleted && end < read.end && read.is_open))) {
+    throw_gap_error();
   }
+  read.end = std::max(read.end, end);
   if (is_caught_up && has_stream_filter_) {
     read.is_after_deletion = true;
   } else if (is_caught_up || read.previous_result) {

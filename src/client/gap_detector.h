@@ -27,10 +27,10 @@ class GapDetector {
     /// The next result then decides.
     std::optional<ResultHeader> previous_result;
     bool is_after_deletion = false;
-    /// Up to it, the results were read, or deleted before that. It decides if no result follows.
-    std::optional<Position> end;
+    /// Up to it, the results were read, or deleted before that. It decides about wholly deleted generations.
+    Position end;
     bool is_open = false;
-    /// A deletion without a position preceded the read, so the first result may have any sequence.
+    /// A deletion that left results of the stream preceded the read, so the first result may have any sequence.
     bool is_start_unknown = false;
 
     bool is_next_result(const ResultHeader& header) const;

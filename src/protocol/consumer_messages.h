@@ -172,9 +172,10 @@ struct ResultsMissing {
   /// Those of the stream's next result.
   uint64_t stream_id = 0;
   uint64_t origin_id = 0;
-  /// For kDeleted: the subscription has a stream name, of which no result is retained. `stream.generation` is then the
-  /// latest one with results that the sink remembers, and `next_sequence` its position; both are 0 if there is none.
+  /// For kDeleted: the subscription has a stream name, of which no result is retained.
   bool is_stream_deleted = false;
+  /// With `stream.generation`, the position of that name's latest generation whose results are all deleted; both are 0
+  /// if the sink remembers none.
   uint64_t next_sequence = 0;
 
   bool advances_cursor() const { return cause != Cause::kLost; }

@@ -472,18 +472,17 @@ std::optional<ResultsMissing> ResultPartition::find_next_gap(const std::string& 
 
 void ResultPartition::describe_deleted_stream(const std::string& name, ResultsMissing& deletion) const {
   std::pair<uint32_t, uint64_t> latest_position;
+  deletion.is_stream_deleted = true;
   for (const auto& [stream_id, stream] : streams_) {
     if (stream.info.name != name || stream.info.tenant != deletion.stream.tenant) {
       continue;
     }
     if (stream.retained_bytes > 0) {
-      return;
-    }
-    if (stream.committed != ResultPosition{}) {
+      deletion.is_stream_deleted = false;
+    } else if (stream.committed != ResultPosition{}) {
       latest_position = std::max(latest_position, {stream.info.generation, stream.committed.sequence});
     }
   }
-  deletion.is_stream_deleted = true;
   std::tie(deletion.stream.generation, deletion.next_sequence) = latest_position;
 }
 

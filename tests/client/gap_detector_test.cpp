@@ -53,6 +53,18 @@ TEST(GapDetector, FirstResultMustContinueAStreamThatWasDeletedBeforeTheRead) {
   EXPECT_THROW(check_first_result(5, 6), Error);
 }
 
+TEST(GapDetector, FirstResultAfterADeletionMustHaveItsFirstPiece) {
+  const ResultsMissing deletion{.stream = {.tenant = "acme"}, .is_stream_deleted = true};
+  ResultHeader piece = make_result(0);
+  piece.piece_index = 3;
+  for (const bool is_caught_up : {false, true}) {
+    GapDetector detector(true);
+    detector.check_missing_results(deletion, is_caught_up);
+    detector.check_missing_results({.stream = {.tenant = "acme"}}, true);
+    EXPECT_THROW(detector.check_result(piece), Error) << is_caught_up;
+  }
+}
+
 TEST(GapDetector, DeletionInAnotherPartitionSaysNothingAboutAFollowedStream) {
   const ResultsMissing deletion{.cursor = {1}, .stream = {.tenant = "acme"}, .is_stream_deleted = true};
   GapDetector detector(true);

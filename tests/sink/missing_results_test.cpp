@@ -257,6 +257,36 @@ TEST_F(MissingResultsTest, ReaderOfOneStreamNoticesTheDeletionOfItsLastResults) 
   EXPECT_NO_THROW(check_deletion(complete_detector, "1"));
 }
 
+TEST_F(MissingResultsTest, ReaderOfOneStreamNoticesADeletedGenerationBeforeARetainedOne) {
+  const auto store_generation = [&](uint32_t generation) {
+    RouteOpen open = describe_route(generation + 1);
+    open.stream = {"acme", "site", generation};
+    ScriptedRoute& route = open_route(open);
+    route.send_result({.is_last = true}, "0\n");
+    ASSERT_TRUE(wait_until([&] { return route.progress.committed_count == 1; }));
+  };
+  store_generation(0);
+  store_generation(1);
+  const std::vector<ResultHeader> headers = consume_results();
+  ASSERT_EQ(headers.size(), 2);
+  delete_committed_results();
+  store_generation(2);
+  const RecordingReader& reader = read_retained_results({.subscription = {0, "acme", "site"}});
+  const auto resume_read = [&](GapDetector detector) {
+    detector.check_missing_results(reader.missing_results.at(0), true);
+    detector.check_result(reader.headers.at(0));
+  };
+  GapDetector detector(true);
+  EXPECT_THROW(resume_read(detector), Error);
+  detector.check_result(headers[0]);
+  EXPECT_THROW(resume_read(detector), Error);
+  detector.check_result(headers[1]);
+  EXPECT_NO_THROW(resume_read(detector));
+  GapDetector late_detector(true);
+  late_detector.check_missing_results(reader.missing_results.at(0), false);
+  EXPECT_NO_THROW(resume_read(late_detector));
+}
+
 TEST_F(MissingResultsTest, DeletionOfAnotherTenantHidesNoRestore) {
   start_from_disks(1000);
   store_results(0, 1);
