@@ -22,6 +22,11 @@ struct EndedOriginRange {
     return origin_id - first_origin_id < origin_count && first_sequence <= sequence && sequence < end_sequence;
   }
 
+  /// Whether the reader has the origin's results from `sequence` to the end of its stream.
+  bool includes_end(uint64_t origin_id, uint64_t sequence) const {
+    return end_sequence == UINT64_MAX && includes_result(origin_id, sequence);
+  }
+
   template <class Archive>
   void serialize(Archive& archive) {
     archive(first_origin_id, origin_count, first_sequence, end_sequence);

@@ -120,7 +120,10 @@ bool PartitionProgress::has_result(const ResultHeader& header) const {
   const auto is_covered_by = [&](const ReadPosition& position) {
     return position.is_of(header) && position.first_sequence <= header.sequence && header.sequence < position.sequence;
   };
-  const auto is_in_range = [&](const auto& range) { return range.includes_result(header.origin_id, header.sequence); };
+  const auto is_in_range = [&](const EndedOriginRange& range) {
+    return range.includes_result(header.origin_id, header.sequence) ||
+           (header.is_last && range.includes_end(header.origin_id - kSubstituteOriginOffset, header.sequence));
+  };
   return std::ranges::any_of(streams, is_covered_by) || std::ranges::any_of(ended_origins, is_in_range);
 }
 

@@ -101,6 +101,10 @@ struct SubscriptionRefused {
 
 // Messages on the channel. Each abandons the previous result if that is incomplete; it will be read again.
 
+/// The last result that the sink substitutes for a stream's lost ones has the origin of the result before it plus this.
+/// A reader that has that origin's results up to the stream's end has lost none, and discards it.
+inline constexpr uint64_t kSubstituteOriginOffset = uint64_t{1} << 62;
+
 struct ResultHeader {
   static constexpr uint8_t kType = 6;
 

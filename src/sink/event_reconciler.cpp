@@ -35,10 +35,7 @@ EventReconciler::EventReconciler(ByteView snapshot) {
   if (!snapshot.empty()) {
     std::vector<EventKey> keys;
     ByteReader reader(snapshot);
-    reader(keys, missing_lines_, deleted_result_count_, flow_ids_, counted_packets_);
-    if (!reader.get_remaining().empty()) {
-      reader(count_differences_);
-    }
+    reader(keys, missing_lines_, deleted_result_count_, flow_ids_, counted_packets_, count_differences_);
     stored_events_.insert(keys.begin(), keys.end());
   }
 }

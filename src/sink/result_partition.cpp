@@ -146,17 +146,20 @@ void ResultPartition::load_result(const EntryView& entry) {
   }
   const auto result = decode<ResultEntry>(entry.metadata);
   start_indexes_.insert(result.start_index);
+  const auto is_untrimmed = [&](const StreamInfo& stream) {
+    const auto trim = trims_.find(get_tenant_key(stream.tenant, Kind::kTrim));
+    return trim == trims_.end() || trim->second.last_index < entry.index;
+  };
   // Only a recovery can have lost the stream's entry. A released result may also reappear without it.
-  if (result.stream && find_stream(result.stream_id) == nullptr && entry.index < recovery_index_) {
-    const auto trim = trims_.find(get_tenant_key(result.stream->tenant, Kind::kTrim));
-    if (trim == trims_.end() || trim->second.last_index < entry.index) {
-      get_stream(result.stream_id, *result.stream).first_index = entry.index;
-    }
+  if (result.stream && find_stream(result.stream_id) == nullptr && entry.index < recovery_index_ &&
+      is_untrimmed(*result.stream)) {
+    get_stream(result.stream_id, *result.stream).first_index = entry.index;
   }
   if (SinkStream* stream = find_stream(result.stream_id); stream != nullptr && entry.index >= stream->first_index) {
     if (!stream->expected && !trims_.contains(get_tenant_key(stream->info.tenant, Kind::kTrim))) {
       stream->expected.emplace();
     }
+    stream->has_untrimmed_result = stream->has_untrimmed_result || is_untrimmed(stream->info);
     stream->retained_bytes += get_log_bytes(entry.payload_bytes);
     advance_stream(*stream, result.position.get_next(result.is_partial()), result.prefix, result.is_last);
     add_record(*stream, entry, result);
@@ -258,6 +261,7 @@ const ResultRecord& ResultPartition::add_record(SinkStream& stream, const EntryV
   Records& records = results.records;
   const uint64_t offset = std::exchange(results.end_offset, results.end_offset + entry.payload_bytes);
   const uint64_t origin_id = result.origin_id == 0 ? stream.id : result.origin_id;
+  stream.last_origin_id = origin_id;
   records.push_back({entry.index, &stream, result.position.sequence, offset, result.result_offset, origin_id,
                      static_cast<uint32_t>(entry.payload_bytes), result.wall_time_s, result.position.piece_index,
                      result.is_last, result.is_partial(), result.continues_line, follows_lost_results,

@@ -42,6 +42,8 @@ struct SinkStream : WaitListHook<> {
   bool has_entry = false;
   /// This primary has appended a result of it.
   bool has_new_result = false;
+  /// It was loaded with a result that no trim covers, so its entry is not a released one that has reappeared.
+  bool has_untrimmed_result = false;
   /// A route on this primary has begun a new result. That precedes the comparison's checkpoint only if it has failed.
   bool is_compared = false;
   /// Unless it is kAnalysisRevision, the next replay needs the stored results.
@@ -51,6 +53,8 @@ struct SinkStream : WaitListHook<> {
   /// Earlier results of this identifier have lost their stream entry in a recovery. They count as lost for good,
   /// because ingress has been told a position without them.
   EntryIndex first_index = 0;
+  /// Of the newest result that this primary has seen; 0 if there is none.
+  uint64_t last_origin_id = 0;
   /// How often the next result has lost an unfinished piece to a suspension.
   uint32_t abandoned_piece_count = 0;
   /// The log space of the result entries that are appended and not released.

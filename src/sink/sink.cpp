@@ -268,19 +268,20 @@ void Sink::end_lost_streams(ResultPartition& partition, const FinishedStreams& f
     }
     // The released entry of a stream that has ended can reappear after a restart. The fence has passed its epoch.
     const bool is_unknown = std::ranges::count(finished.unknown_stream_ids, stream_id) > 0;
-    if (!is_unknown && stream->epoch <= partition.get_fence()) {
+    if (!is_unknown && !stream->has_untrimmed_result && stream->epoch <= partition.get_fence()) {
       continue;
     }
     const ChunkInfo chunk{.sequence = stream->appended.sequence, .is_last = true, .is_quarantined = true};
     const std::string text = format_error_result(
         stream->info, chunk, 0,
         is_unknown ? "ingress has lost the stream in a recovery; its remaining chunks and open flows are lost"
-                   : "the stream's later results are lost, because ingress and the sink were restored or recovered to "
-                     "different times");
+                   : "the cluster has lost the stream's later results, because ingress and the sink were restored or "
+                     "recovered to different times");
     Slice data = context_.pool.copy(Reserve::kOutput, to_bytes(text));
+    const uint64_t origin_id = stream->last_origin_id != 0 ? stream->last_origin_id + kSubstituteOriginOffset
+                                                           : mix_bits(context_.incarnation ^ stream_id);
     // If the log cannot take the result now, a later query finds the stream again.
-    ResultWriter writer(context_, log_, partition, *stream, 0,
-                        {{.origin_id = mix_bits(context_.incarnation ^ stream_id)}});
+    ResultWriter writer(context_, log_, partition, *stream, 0, {{.origin_id = origin_id}});
     writer.set_accepted_count(chunk.sequence + 1);
     writer.begin_result(chunk);
     if (writer.append(data) == ResultWriter::Wait::kNone) {

@@ -31,6 +31,13 @@ def test_restarted_reader_recognizes_exactly_the_earlier_results():
             del next_sequences[number]
 
 
+def test_substitute_end_hides_no_result_of_later_disks():
+    positions = PartitionPositions(0, {}, True)
+    assert positions.add_result(8, 5 + 2**62, 1, (2, 0), True) is not None
+    assert positions.add_result(8, 5, 1, (2, 0), True) is not None
+    assert positions.add_result(8, 5 + 2**62, 1, (2, 0), True) is None
+
+
 def test_other_entries_between_results_displace_no_skipped_range():
     cursors = {0: 5}
     positions = PartitionPositions(0, cursors, True)

@@ -46,8 +46,11 @@ class Readers:
     def read_exports(self) -> dict[str, list[dict[str, Any]]]:
         return {"files": read_exported_files(self._directory / "output"), "database": self._server.read_events()}
 
+    def read_events(self) -> dict[str, list[dict[str, Any]]]:
+        return self.read_exports() | self._library_events
+
     def check_query_names(self, expected_names: list[str]) -> None:
-        for reader, events in (self.read_exports() | self._library_events).items():
+        for reader, events in self.read_events().items():
             assert sorted(event["dns"]["rrname"] for event in events if "dns" in event) == expected_names, reader
 
     def list_exports_with_repeated_keys(self) -> list[str]:

@@ -10,10 +10,14 @@ from pathlib import Path
 import eagerpipe
 import pytest
 from conftest import Cluster, wait_until
+from export_destinations import start_database
 from node_processes import start_node
-from numbered_packets import read_delivery, wait_for_query
+from numbered_packets import make_names, read_delivery, wait_for_query
 from stream_results import SMALL_CLUSTER
-from test_reader_restore import get_stream_state, send_query
+from test_reader_restore import Readers, count_stored_streams, get_stream_state, send_query
+
+database = pytest.fixture(start_database, name="database")
+ONE_PARTITION_CLUSTER = SMALL_CLUSTER.replace("partition_count = 64", "partition_count = 1")
 
 
 def create_snapshots(cluster: Cluster, roles: Container[str], directory: Path) -> None:
@@ -33,6 +37,11 @@ def restore_with_earlier_role(cluster: Cluster, role: str, directory: Path) -> N
     for node in cluster.get_nodes():
         shutil.rmtree(node["data_directory"])
         shutil.move(directory / node["name"], node["data_directory"])
+
+
+def finish_stream(cluster: Cluster, name: str) -> None:
+    cluster.run("stream", "close", name)
+    wait_until(lambda: get_stream_state(cluster, name) == "finished", "the stream has finished")
 
 
 def test_ingress_behind_the_sink_accepts_no_chunk_that_the_sink_would_take_for_a_replay(start_cluster, tmp_path):
@@ -73,8 +82,7 @@ def test_stream_whose_end_no_snapshot_can_give_gets_an_error(start_cluster, tmp_
     wait_for_query(cluster, "first")
     if earlier_role == "sink":
         create_snapshots(cluster, ["sink"], tmp_path)
-        cluster.run("stream", "close", "open")
-        wait_until(lambda: get_stream_state(cluster, "open") == "finished", "the stream has finished")
+        finish_stream(cluster, "open")
     restore_with_earlier_role(cluster, earlier_role, tmp_path)
     cluster.up()
     events = cluster.read_results(1, "--stream", "open")
@@ -83,7 +91,93 @@ def test_stream_whose_end_no_snapshot_can_give_gets_an_error(start_cluster, tmp_
     assert "error" not in {event["event_type"] for event in cluster.read_results(1, "--stream", "idle")}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no tombstone is compared with the sink")
+def mark_known_issue(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+
+
+@pytest.mark.parametrize(
+    "has_result", [True, pytest.param(False, marks=mark_known_issue("the entry may be a released one"))]
+)
+def test_stream_that_is_older_than_a_forgotten_one_gets_an_error(start_cluster, tmp_path, has_result):
+    options = ["--set", "sink.retention_s=0", "--set", "sink.tombstone_lifetime_s=1"]
+    cluster = start_cluster(ONE_PARTITION_CLUSTER, *options)
+    send_query(cluster, "first")
+    send_query(cluster, "short", "short", is_last=True)
+    cluster.read_results(1)
+    cluster.run("export", "--consumer", "archive", "--once", "--to", tmp_path / "output")
+    wait_until(lambda: count_stored_streams(cluster) == 1, "the sink has forgotten the short stream")
+    if has_result:
+        send_query(cluster, "second")
+        wait_for_query(cluster, "second")
+    create_snapshots(cluster, ["sink"], tmp_path)
+    finish_stream(cluster, "open")
+    restore_with_earlier_role(cluster, "sink", tmp_path)
+    cluster.up()
+
+    def is_stream_over() -> bool:
+        return count_stored_streams(cluster) == 0 or '"error"' in cluster.run("results").stdout
+
+    wait_until(is_stream_over, "the sink has ended or forgotten the stream")
+    if '"error"' not in cluster.run("results").stdout:
+        pytest.fail("the stream has no error event")
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "close read",
+        "read close",
+        pytest.param("restart close read", marks=mark_known_issue("the sink does not know the last chunk's origin")),
+    ],
+)
+def test_only_a_reader_without_the_end_gets_the_error(start_cluster, tmp_path, database, steps):
+    cluster = start_cluster(SMALL_CLUSTER)
+    readers = Readers(cluster, tmp_path, database)
+    send_query(cluster, "first")
+    wait_for_query(cluster, "first")
+    create_snapshots(cluster, ["sink"], tmp_path)
+    send_query(cluster, "second")
+    wait_for_query(cluster, "second")
+    for step in steps.split():
+        if step == "restart":
+            cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")))
+            cluster.up()
+        elif step == "close":
+            finish_stream(cluster, "open")
+        else:
+            readers.read_results()
+    restore_with_earlier_role(cluster, "sink", tmp_path)
+    cluster.up()
+    assert "error" in {event["event_type"] for event in cluster.read_results(1)}
+    readers.read_results()
+    readers.check_queries(["first", "second"])
+    for reader, events in readers.read_events().items():
+        if (error_count := sum("error" in event for event in events)) != steps.endswith("close"):
+            pytest.fail(f"{reader} has {error_count} error events")
+
+
+@mark_known_issue("no reader gets a notice of the restore")
+def test_line_keys_stay_unique_if_only_ingress_is_behind(start_cluster, tmp_path, database):
+    cluster = start_cluster(ONE_PARTITION_CLUSTER)
+    readers = Readers(cluster, tmp_path, database)
+    send_query(cluster, "first", is_last=True)
+    create_snapshots(cluster, ["ingress"], tmp_path)
+    names = make_names("stream", 12)
+    for name in names:
+        send_query(cluster, name, name, is_last=True)
+    cluster.read_results(13)
+    readers.read_results()
+    restore_with_earlier_role(cluster, "ingress", tmp_path)
+    cluster.up()
+    send_query(cluster, "new", names[0], is_last=True)
+    wait_for_query(cluster, "new")
+    readers.read_results()
+    readers.check_query_names(sorted(["first", "new", *names]))
+    if readers.list_exports_with_repeated_keys():
+        pytest.fail("line keys repeat")
+
+
+@mark_known_issue("no tombstone is compared with the sink")
 def test_stream_between_the_snapshots_is_sent_again_or_reported(start_cluster, tmp_path, capture):
     cluster = start_cluster(SMALL_CLUSTER)
     create_snapshots(cluster, ["sink"], tmp_path)

@@ -18,6 +18,8 @@ _MAX_ENDED_RANGE_COUNT = 64
 _MAX_STORED_ENDED_RANGE_COUNT = 16
 _MAX_SKIPPED_RANGE_COUNT = 64
 _MAX_INTEGER = (1 << 64) - 1
+# Added to an origin for the last result that the sink substitutes for its lost ones.
+_SUBSTITUTE_ORIGIN_OFFSET = 1 << 62
 _FIRST_WORD_KEY, _WORD_KEY_STEP, _WORD_BYTES = 1 << 30, 1 << 16, 6
 # A result changes few words, so only the blocks that differ are stored again.
 _BLOCK_BYTES = 8 * _WORD_BYTES
@@ -50,6 +52,9 @@ class _EndedRange(NamedTuple):
 
     def includes_result(self, origin_id: int, sequence: int) -> bool:
         return self.get_offset(origin_id) < self.origin_count and self.first_sequence <= sequence < self.end_sequence
+
+    def includes_end(self, origin_id: int, sequence: int) -> bool:
+        return self.end_sequence == _MAX_INTEGER and self.includes_result(origin_id, sequence)
 
 
 def _pack_list(elements: list[bytes]) -> bytes:
@@ -89,6 +94,9 @@ class PartitionPositions:
         Returns how many bytes of the result the reader had, or None if it had all up to `end`.
         """
         if any(ended.includes_result(origin_id, sequence) for ended in self._ended_ranges):
+            return None
+        replaced_id = origin_id - _SUBSTITUTE_ORIGIN_OFFSET
+        if is_last and any(ended.includes_end(replaced_id, sequence) for ended in self._ended_ranges):
             return None
         positions = self._streams.setdefault(stream_id, [])
         position = max(
