@@ -27,8 +27,14 @@ preallocation, truncation, pauses at any byte, changing headers, reordered packe
 | False drops | 2,694 (6,716) | 1,555 (3,114) |
 
 Not every seed has improved. In 13 the sum of repeated, mixed, undelivered and falsely counted packets has risen: by 1 or 2 in ten, and by up to 151 in three with clock steps. About 400
-have an undelivered packet more, mostly a withheld and counted last one where a repeat or a false drop was. In 26 more packets are uncounted. In those that were traced, a false drop or a repeat had
-hidden the loss, or it is in the limits below.
+have an undelivered packet more, mostly a withheld and counted last one where a repeat or a false drop was. In 26 more packets are uncounted. In 18 of those the undelivered
+packets are not more, so a false drop had hidden the loss. Nine seeds of both groups were traced:
+
+- A repeat of the whole file had delivered packets by chance: of an unread cycle that lines up, or after a shifted header. Both are in the limits below.
+- A preallocated cycle that ends within the old last packet now has its own last one withheld and counted, as without preallocation. Sending it had repeated the cycle if the writer continued.
+- After an unread cycle whose rest was sent, the exit status was 0, and the withheld packet before it was not counted. The status is now 1 unless the rest starts at the last packet that was read
+  (`test_cycle_between_two_runs_is_sent_or_reported`). That gives 15 more seeds status 1, each with an undelivered packet.
+- One packet was lost that directly followed the last read, and was earlier than its capture's first.
 
 **Failed attempts.** Only reporting the unread packets raised the undelivered ones from 9,191 to 12,549 in 4,000 seeds. Sending all that follows the last packet that was read sent mixed
 packets in 63 more seeds. Reporting earlier packets that directly follow the new ones gave exit status 1 for a second queue.
@@ -37,10 +43,10 @@ packets in 63 more seeds. Reporting earlier packets that directly follow the new
 
 - After a step back of the clock, the old rest is not earlier. A file that is first read within such a cycle is repeated at each write; before, the writes were lost.
 - A capture whose rest was sent at a first read is repeated in part if the next cycle starts before another read. So is the first one after a ledger of 0.2.0, and a few packets in 2 of 1,200 pcapng rings that neither pause nor truncate.
-- A whole cycle of less than 20 s between two reads is not counted if its records line up with the next cycle's.
+- A whole cycle between two reads is not counted if its records line up with the next cycle's, and it is under 20 s long or [leaves the previous cycle's last packet](bug-xt1-clock-step-within-an-overwriting-capture.md).
 - If the new records of a pcap file end 4 bytes into an old header, a first read parses the rest as wrong packets.
 
 **Cost.** 96 bytes per ledger record, and version 3 of the ledger, which reads versions 1 and 2. A ring that wraps between two reads is read once more per cycle, and so is a file that is touched while it is open.
 
 **Tests.** `InPlaceModel`, `test_ring_that_is_first_read_within_a_cycle`, `test_followed_ring_that_is_first_read_within_a_cycle`, `test_ring_that_wraps_between_two_runs_loses_nothing`,
-`test_ring_that_is_first_read_after_a_clock_step_loses_nothing`. `test_ring_that_is_first_read_after_a_clock_step` is expected to fail.
+`test_ring_that_is_first_read_after_a_clock_step_loses_nothing`. `test_ring_that_is_first_read_after_a_clock_step`, the two tests after it, `test_cycle_between_two_runs_whose_records_line_up_is_reported` and `RingAfterAReleasedLedgerRepeatsNothing` are expected to fail.

@@ -10,5 +10,9 @@
 
 **Test.** `test_rerun_finds_a_python_continuation_before_a_drop_count`.
 
-**Open.** The tester's random reruns by both clients repeat packets in the same 9 of 500 scenarios before and after this fix. In the one that was traced, a pipe ends within a Python continuation of under 4,096 bytes, which has no
-checksum before its end. No fix was attempted. `test_input_that_ends_within_a_short_python_continuation` is expected to fail.
+**Three more causes.** The tester's random reruns by both clients still repeated packets in 15 of 1,000 scenarios, and now do in none.
+
+- An input ended within a Python continuation of under 4,096 bytes, whose head cannot be compared. Python reports that generation's first packet, so the tap now compares it with the packet after the match, and treats
+  the input as any shorter one (`test_input_that_ends_within_a_short_python_continuation`). That alone left 2 of the first 500, from 9.
+- A killed tap's spool that had released its start was not compared with Python's continuations, although those need only the preamble (`test_spool_without_its_start_finds_a_python_continuation`).
+- A generation that ends within a record is compared after a later one with only a drop count, so a continuation between the two was no candidate (`test_rerun_after_two_killed_pipes_and_a_python_continuation`).

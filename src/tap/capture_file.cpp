@@ -1,6 +1,7 @@
 #include "tap/capture_file.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include <fcntl.h>
@@ -24,6 +25,33 @@ constexpr uint64_t kPrecedingBytes = 28;
 constexpr size_t kMaxUnprovenPacketCount = 1000;
 /// Above the time by which one queue of an interface lags behind another.
 constexpr Duration kMaxQueueDelay = 20s;
+/// Above every registered link type.
+constexpr uint16_t kLinkTypeLimit = 512;
+
+/// Whether `headers`, which are a pcap header or a pcapng section's header and interfaces, have `checksum` with any
+/// link type in those fields. Only that checksum is known of a file's previous headers.
+bool is_equal_except_for_link_type(Bytes headers, const CaptureFramer& framer, uint64_t checksum) {
+  constexpr std::array<uint8_t, 2> kBigEndianOne{0, 1};
+  const bool is_big_endian = framer.load<uint16_t>(kBigEndianOne.data()) == 1;
+  std::vector<size_t> field_offsets;
+  if (framer.is_pcap()) {
+    field_offsets.push_back(is_big_endian ? 22 : 20);
+  } else {
+    for (size_t offset = 0; (offset += framer.load<uint32_t>(&headers[offset + 4])) < headers.size();) {
+      field_offsets.push_back(offset + 8);
+    }
+  }
+  for (uint16_t link_type = 0; link_type < kLinkTypeLimit; ++link_type) {
+    for (const size_t offset : field_offsets) {
+      headers[offset + (is_big_endian ? 1 : 0)] = static_cast<uint8_t>(link_type);
+      headers[offset + (is_big_endian ? 0 : 1)] = static_cast<uint8_t>(link_type >> 8);
+    }
+    if (Fingerprint().compute_checksum(headers) == checksum) {
+      return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -118,13 +146,25 @@ void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
   }
 }
 
-bool CaptureFile::has_changed_within(const FileTail& tail, uint64_t size) const {
+bool CaptureFile::is_continued_in_place(const FileTail& tail, const Fingerprint& sent, uint64_t size) const {
+  if (size != tail.file_bytes || (!has_last_packet(tail.last) && !has_file_end(tail, size))) {
+    return false;
+  }
   CaptureFile file = create_record_reader();
-  return (has_last_packet(tail.last) || has_file_end(tail, size)) && file.pass_packet(size) &&
-         file.scanner_.get_first_time_ns() == tail.last.first_time_ns && !find_equal_packets(tail, size);
+  const Fingerprint& content = file.fingerprint_;
+  bool has_prefix = false;
+  for (ByteView record; (has_prefix || content.offset < sent.before_ordered_packet.offset) &&
+                        !(record = file.peek_block(size)).empty();) {
+    file.pass_bytes(record.size());
+    has_prefix |= content.get_end() == sent.before_ordered_packet;
+  }
+  return has_prefix && file.scanner_.get_first_time_ns() == tail.last.first_time_ns &&
+         content.after_ordered_packet != sent.after_ordered_packet &&
+         content.count_earlier_packets() <= sent.count_earlier_packets() && !find_equal_packets(tail, size);
 }
 
-CaptureFile::UnreadPackets CaptureFile::pass_unread_packets(const FileTail& tail, const Scan& scan) {
+CaptureFile::UnreadPackets CaptureFile::pass_unread_packets(
+    FileTail tail, const Scan& scan, const std::function<void(const CaptureEnd&)>& save_progress) {
   const bool is_known_capture = new_capture_time_ns_ && old_tail_.first.key == tail.first.key;
   // A capture that ended before an older one's rest has grown without a change of the file's end.
   const bool may_have_rest = tail.has_two_captures() || tail.last.times.min_ns < tail.last.first_time_ns;
@@ -150,12 +190,16 @@ CaptureFile::UnreadPackets CaptureFile::pass_unread_packets(const FileTail& tail
   Bytes withheld_record;
   Bytes block;
   bool is_old_rest = false;
+  // Otherwise the first unread packets are overwritten, or a whole capture's start is.
+  bool starts_at_read_end = false;
+  PacketPosition previous_packet;
   std::optional<PacketPosition> packet;
   while ((packet = file.pass_packet(size_limit_))) {
-    // Earlier packets that directly follow the new ones may be of a second queue, and are then sent with them.
+    // Earlier packets that directly follow the new ones may be of a second queue, and are then sent with them. A
+    // capture that has kept its last packet has grown only after that.
     is_old_rest |= packet->offset > *new_capture_end_ &&
                    (!packet->is_plausible || packet->file_offset >= read_offset ||
-                    Duration(file.scanner_.get_time_ns()) < Duration(end_time_ns) - kMaxQueueDelay);
+                    (!has_read_end && Duration(file.scanner_.get_time_ns()) < Duration(end_time_ns) - kMaxQueueDelay));
     if (has_read_end && packet->file_offset == read_offset && packet->offset > *new_capture_end_) {
       follows_read_end = true;
       append_bytes(withheld_record, tail.has_two_captures() ? packet->record : ByteView());
@@ -167,11 +211,23 @@ CaptureFile::UnreadPackets CaptureFile::pass_unread_packets(const FileTail& tail
     if (block.empty()) {
       block = file.scanner_.get_headers();
       append_bytes(block, withheld_record);
+      starts_at_read_end = follows_read_end;
     }
     if (block.size() + packet->record.size() > std::min<size_t>(read_bytes_, max_block_bytes_)) {
       scan(scanner, std::exchange(block, {}));
+      // With two captures, the end is the first packet that is not sent. An overwritten end must stay so, for its
+      // report.
+      const PacketPosition& last = tail.has_two_captures() ? *packet : previous_packet;
+      CaptureEnd end = has_read_end && last.file_offset > read_offset
+                           ? file.compute_end(last.file_offset, last.file_end_offset, tail.first.times)
+                           : tail.first;
+      end.key = tail.first.key;
+      end.first_time_ns = tail.first.first_time_ns;
+      end.times.extend(scanner.get_time_range());
+      save_progress(end);
     }
     append_bytes(block, packet->record);
+    previous_packet = *packet;
   }
   if (!block.empty()) {
     scan(scanner, block);
@@ -187,7 +243,7 @@ CaptureFile::UnreadPackets CaptureFile::pass_unread_packets(const FileTail& tail
   file.filter_.accept_partial_packet();
   const bool has_partial_packet =
       (tail.has_two_captures() || !block.empty()) && (packet = file.pass_packet(size_limit_)) && is_unread(*packet);
-  if (has_partial_packet || (!block.empty() && (!has_read_end || file.is_overwritten()))) {
+  if (has_partial_packet || (!block.empty() && (!starts_at_read_end || file.is_overwritten()))) {
     return UnreadPackets::kIncomplete;
   }
   return block.empty() ? UnreadPackets::kNone : UnreadPackets::kComplete;
@@ -202,7 +258,12 @@ std::optional<Fingerprint> CaptureFile::find_equal_packets(const FileTail& tail,
     if (file.fingerprint_.packet_count == 0) {
       continue;
     }
-    if (file.scanner_.get_first_time_ns() != tail.last.first_time_ns) {
+    // With a corrected link type, the same bytes are other packets.
+    if (file.scanner_.get_first_time_ns() != tail.last.first_time_ns ||
+        (file.fingerprint_.offset == file.fingerprint_.first_packet_end &&
+         file.header_checksum_ != tail.header_checksum &&
+         is_equal_except_for_link_type(file.scanner_.get_headers(), file.scanner_.get_framer(),
+                                       tail.header_checksum))) {
       break;
     }
     if (checksum == tail.checksum) {

@@ -38,8 +38,9 @@ class CaptureFile {
   /// the file's first `size` bytes start with another capture and still have `tail`, the reader therefore ends before
   /// the last packet that the old captures cannot have. That packet's own end may be old bytes.
   void exclude_old_capture(const FileTail& tail, uint64_t size);
-  /// Whether the file starts at the same time as the single capture of `tail` and has its end, but differs between.
-  bool has_changed_within(const FileTail& tail, uint64_t size) const;
+  /// `sent` is the single capture of `tail`, and ends in earlier packets. Returns whether the file has changed as by a
+  /// writer that continues before those: from the last ordered packet on, and without adding to them or to the file.
+  bool is_continued_in_place(const FileTail& tail, const Fingerprint& sent, uint64_t size) const;
   /// The prefix of the file that has exactly the records of the single capture of `tail`, from its first packet on.
   std::optional<Fingerprint> find_equal_packets(const FileTail& tail, uint64_t size) const;
 
@@ -82,8 +83,10 @@ class CaptureFile {
   /// A packet, or an unknown number of them, follows the valid records and cannot be read.
   bool has_unreadable_packet() const;
   /// The capture at the start of `tail` may have grown before the reader's began to overwrite it. This gives the
-  /// excluded packets of that growth to `scan`, as a capture of their own.
-  UnreadPackets pass_unread_packets(const FileTail& tail, const Scan& scan);
+  /// excluded packets of that growth to `scan`, as a capture of their own. Between two blocks, `save_progress` gets the
+  /// FileTail::first with which a later call continues.
+  UnreadPackets pass_unread_packets(FileTail tail, const Scan& scan,
+                                    const std::function<void(const CaptureEnd&)>& save_progress);
   /// That of the old capture, if the file ends in one. Otherwise nothing if the file is compressed, has no packet or
   /// was overwritten.
   std::optional<FileTail> compute_tail();

@@ -337,7 +337,8 @@ std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_b
     FileTail tail = record.tail;
     // Captures that were concatenated out of order end in earlier packets too, but do not change before those.
     if (const Fingerprint* const sent = find_sent_capture(file);
-        sent != nullptr && sent->ends_in_earlier_packet() && reader->has_changed_within(tail, file.status.size)) {
+        sent != nullptr && sent->count_earlier_packets() > 0 &&
+        reader->is_continued_in_place(tail, *sent, file.status.size)) {
       tail.split_capture();
     }
     reader->exclude_old_capture(tail, file.status.size);
@@ -403,11 +404,14 @@ bool DirectoryIndex::record_end(File& file, CaptureFile& reader) {
 
 void DirectoryIndex::spool_unread_packets(const File& file, CaptureFile& reader) {
   const FileRecord& record = get_record(file);
-  const auto result = reader.pass_unread_packets(record.tail, [this](CaptureScanner& scanner, ByteView bytes) {
+  const auto write_block = [this](CaptureScanner& scanner, ByteView bytes) {
     while (!writer_.has_space()) {
       writer_.wait_for_release();
     }
     return writer_.write_records(scanner, bytes);
+  };
+  const auto result = reader.pass_unread_packets(record.tail, write_block, [&](const CaptureEnd& end) {
+    ledger_.update_record(file.record_id, [&](FileRecord& changed) { changed.tail.first = end; });
   });
   if (result == CaptureFile::UnreadPackets::kIncomplete) {
     writer_.add_dropped_packets(1);

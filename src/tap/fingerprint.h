@@ -43,8 +43,9 @@ struct Fingerprint {
   Prefix get_end() const { return {offset, packet_count, checksum}; }
   /// `prefix` must be one of this, with a packet.
   Fingerprint get_prefix(const Prefix& prefix) const;
-  bool ends_in_earlier_packet() const {
-    return after_ordered_packet.packet_count > 0 && after_ordered_packet.packet_count < packet_count;
+  /// Those after the last ordered packet; 0 if that is unknown.
+  uint64_t count_earlier_packets() const {
+    return after_ordered_packet.packet_count > 0 ? packet_count - after_ordered_packet.packet_count : 0;
   }
 
   /// Equal for captures with the same header and first packet; 0 without a packet.

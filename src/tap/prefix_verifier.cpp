@@ -123,6 +123,7 @@ PrefixVerifier::Verdict PrefixVerifier::add_fragment(const InputChunk& fragment)
   }
   compare_candidates(fragment);
   if (continuation_) {
+    compare_continued_packet(fragment);
     continuation_ = continuation_->advance_to(fragment, end_.offset);
   }
   remove_contradicted_candidates(fragment);
@@ -162,6 +163,18 @@ void PrefixVerifier::compare_candidates(const InputChunk& fragment) {
     if (accepted_checksum == checksum || accepted_checksum == add_drop_to_checksum(checksum) ||
         (continuation_ && accepted_checksum == continuation_->advance_to(fragment, offset).checksum)) {
       record_match(fragment, index, offset);
+    }
+  }
+}
+
+void PrefixVerifier::compare_continued_packet(const InputChunk& fragment) {
+  for (Generation& generation : generations_) {
+    const InputMapping mapping = generation.first_packet.value_or(InputMapping{});
+    if (mapping.first_packet_end > continuation_->byte_count && may_be_continuation(generation)) {
+      const Continuation first_packet = continuation_->advance_to(
+          fragment, continuation_->offset + mapping.first_packet_end - continuation_->byte_count);
+      generation.has_continued_packet |= first_packet.byte_count == mapping.first_packet_end &&
+                                         static_cast<uint32_t>(first_packet.checksum) == mapping.first_packet_checksum;
     }
   }
 }
@@ -220,6 +233,11 @@ void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_
     return std::tuple(entry.record_offset, entry.generation, entry.position.index);
   };
   if ((!has_packets && generation.position.is_closed) || get_rank(match) <= get_rank(match_)) {
+    // A generation that ends within a record is compared after a later one that has only a drop count before it.
+    if (continuation_ && record_offset == match_.record_offset && generation.generation < continuation_->predecessor) {
+      continuation_->predecessor = generation.generation;
+      add_successor_candidates(generation_index, prefix);
+    }
     return;
   }
   const uint32_t predecessor =
@@ -228,7 +246,7 @@ void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_
   is_match_inexact_ =
       generation.position.stream_checksum != match.position.checksum &&
       (fragment.is_gap || generation.position.stream_checksum == add_drop_to_checksum(fragment.end.checksum));
-  if (has_packets && start_->offset == 0 && !is_directory_) {
+  if (has_packets && !is_directory_) {
     continuation_ = {record_offset, prefix.preamble.size(), extend_stream_checksum(0, 0, prefix.preamble), predecessor};
   }
   if (!fragment.is_gap) {
@@ -236,8 +254,14 @@ void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_
     match_.record_checksum = fragment.compute_checksum_at(record_offset);
   }
   is_open_generation_matched_ = has_packets && !generation.position.is_closed;
-  for (size_t index = generation_index + 1; has_packets && index < generations_.size(); ++index) {
-    const uint64_t end_offset = record_offset + generations_[index].position.byte_count;
+  if (has_packets) {
+    add_successor_candidates(generation_index, prefix);
+  }
+}
+
+void PrefixVerifier::add_successor_candidates(size_t generation_index, const CaptureRecordPrefix& prefix) {
+  for (size_t index = generation_index + 1; index < generations_.size(); ++index) {
+    const uint64_t end_offset = match_.record_offset + generations_[index].position.byte_count;
     // Version 0.2.0 sent no drop counters.
     for (const size_t preamble_bytes : {prefix.preamble.size(), prefix.header_bytes}) {
       add_candidate(end_offset - std::min<uint64_t>(end_offset, preamble_bytes), index);
@@ -278,10 +302,11 @@ PrefixVerifier::Verdict PrefixVerifier::finish() const {
                                                                       preamble_bytes_ - end_.offset) >= 0;
     // Without the whole head, only the first packet can be compared.
     const bool has_equal_start =
-        end_.offset >= kStreamHeadBytes || generation.has_equal_first_packet ||
+        end_.offset >= kStreamHeadBytes || generation.has_equal_first_packet || generation.has_continued_packet ||
         (has_compared_first_packet_ && generation.hint && generation.hint->mapping.first_packet_end > 0);
     return has_equal_start && !generation.has_lost_data && !starts_later &&
-           (!generation.is_excluded || continuation_->byte_count >= kStreamHeadBytes);
+           (!generation.is_excluded || generation.has_continued_packet ||
+            continuation_->byte_count >= kStreamHeadBytes);
   });
   return is_shorter && match_.record_offset < end_.offset ? Verdict::kShorter : Verdict::kSendRest;
 }

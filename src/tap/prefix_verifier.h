@@ -10,6 +10,17 @@
 
 namespace eagerpipe {
 
+/// The whole records at the start of a chunk.
+struct CaptureRecordPrefix {
+  size_t size = 0;
+  /// What a stream needs if it starts after them.
+  Bytes preamble;
+  /// The size of the preamble without its drop counters.
+  size_t header_bytes = 0;
+};
+
+CaptureRecordPrefix scan_record_prefix(const InputChunk& chunk, size_t max_size);
+
 /// Finds how much of an input the generations of its stream have accepted, however either was cut.
 ///
 /// A generation holds the start of an input, or else a preamble and what follows the last whole record of an earlier
@@ -90,6 +101,8 @@ class PrefixVerifier {
     /// Of a library's generation. It is no hint, because that generation may continue an earlier one.
     std::optional<InputMapping> first_packet;
     bool has_equal_first_packet = false;
+    /// Its first packet is the one that follows a match.
+    bool has_continued_packet = false;
     /// Its input had another first packet.
     bool has_other_start = false;
     /// Where it ends in the input.
@@ -115,7 +128,10 @@ class PrefixVerifier {
   bool is_overtaken() const;
   bool may_be_continuation(const Generation& generation) const;
   void add_candidate(uint64_t offset, size_t generation_index);
+  /// For the generations after that one, which ends at the match. `prefix` is that of the match.
+  void add_successor_candidates(size_t generation_index, const CaptureRecordPrefix& prefix);
   void compare_candidates(const InputChunk& fragment);
+  void compare_continued_packet(const InputChunk& fragment);
   void remove_contradicted_candidates(const InputChunk& fragment);
   void record_match(const InputChunk& fragment, size_t generation_index, uint64_t offset);
   bool has_equal_head(const Generation& generation) const {
@@ -148,16 +164,5 @@ class PrefixVerifier {
   bool is_open_generation_matched_ = false;
   bool is_position_unknown_ = false;
 };
-
-/// The whole records at the start of a chunk.
-struct CaptureRecordPrefix {
-  size_t size = 0;
-  /// What a stream needs if it starts after them.
-  Bytes preamble;
-  /// The size of the preamble without its drop counters.
-  size_t header_bytes = 0;
-};
-
-CaptureRecordPrefix scan_record_prefix(const InputChunk& chunk, size_t max_size);
 
 }  // namespace eagerpipe

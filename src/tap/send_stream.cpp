@@ -204,8 +204,9 @@ void SendStream::handle_sender_end(const SenderEnd& sender_end, const ClusterMap
       Reporter::print_notice(interruption_ + "; what is not accepted goes to the next generation");
     } else if (partition.state == PartitionState::kLost) {
       // A holder may return with its disk. After a recovery, the next sender reports what is lost.
+      has_sent_input_ = false;
       if (interruption_ != previous_interruption) {
-        Reporter::print_notice("waiting: " + interruption_);
+        Reporter::print_notice("waiting: " + interruption_ + "; unless a copy returns, accepted data is lost");
       }
     } else if (interruption_ != previous_interruption) {
       context_.reporter->report_failure(
@@ -260,7 +261,7 @@ std::string SendStream::describe_wait() const {
     return "the cluster map is not known";
   }
   const bool is_retrying = sender_ == nullptr && !interruption_.empty() && thread_ != nullptr &&
-                           thread_->get_spool().has_published_fragments();
+                           (thread_->get_spool().has_published_fragments() || thread_->get_spool().is_drained());
   const std::string wait = sender_ != nullptr ? sender_->describe_wait() : is_retrying ? interruption_ : input_wait_;
   if (wait.empty() && is_spool_full() && !thread_->get_spool().has_published_fragments()) {
     return fmt::format("stream {:?}: the file system of its spool is full", input_.stream_name);

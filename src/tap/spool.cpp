@@ -143,6 +143,7 @@ void Spool::recover_end(bool has_progress) {
     }
   }
   was_interrupted_ = progress_.has_ended == 0 && (progress_.written.index > 0 || !segments_.empty());
+  has_unknown_end_ = was_interrupted_ && !has_progress;
   const bool may_lack_writes = !has_progress || progress_.boot_hash != get_boot_hash();
   was_accepted_ = progress_.flags == kAcceptedFlag;
   if (was_interrupted_ && !may_lack_writes && progress_.written.index == intact_end.index + 1) {

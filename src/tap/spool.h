@@ -70,6 +70,8 @@ class Spool final : public PendingSource {
 
   /// The process that wrote the recovered fragments did not end its input.
   bool was_interrupted() const { return was_interrupted_; }
+  /// Its progress file is damaged too, so nothing tells how many fragments the last segment has lost.
+  bool has_unknown_end() const { return has_unknown_end_; }
 
   // The writer's methods.
 
@@ -154,6 +156,7 @@ class Spool final : public PendingSource {
   const bool has_ledger_;
   FileDescriptor progress_file_;
   bool was_interrupted_ = false;
+  bool has_unknown_end_ = false;
   bool was_accepted_ = false;
   bool is_released_position_guessed_ = false;
   /// Set if a gap for an unknown number of packets follows recovered fragments that are missing: the end of those.

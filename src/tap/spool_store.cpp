@@ -313,6 +313,12 @@ PendingSource* SpoolStore::find_pending_source() {
                         "packets that it had not yet read are neither sent nor counted",
                         stream_name_));
       }
+      if (spool->has_unknown_end()) {
+        reporter_.report_failure(
+            {ExitCode::kFailure, fmt::format("stream {:?}: the progress file of its spool is damaged, so the spool may "
+                                             "have lost more packets than are counted as dropped",
+                                             stream_name_)});
+      }
       pending_sources_.push_back(std::move(spool));
     }
     if (!pending_sources_.front()->is_drained()) {

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from conftest import TIMEOUT_S, Cluster
+from conftest import TIMEOUT_S, Cluster, ExitCode
 from file_faults import wait_until_stopped
 from numbered_packets import (
     PCAP_HEADER,
@@ -21,13 +21,21 @@ from numbered_packets import (
 from stream_results import SMALL_CLUSTER
 from test_tap_connections import open_connection, start_listener
 from test_tap_directory import (
+    build_cycle,
     follow_ring_from_within_a_cycle,
+    overwrite_an_unread_cycle,
+    overwrite_in_place,
     pause_within_last_packet,
     write_backlog_of_two_writers,
 )
 from test_tap_identity import write_capture
-from test_tap_incomplete_generations import recover_from_loss_of_ingress, send_and_expire_directory, send_with_python
+from test_tap_incomplete_generations import (
+    accept_without_results,
+    recover_from_loss_of_ingress,
+    send_and_expire_directory,
+)
 from test_tap_recovery import start_tap, write_input
+from test_tap_spool import wait_until_released
 
 
 @pytest.fixture
@@ -145,10 +153,57 @@ def test_ring_that_is_first_read_after_a_clock_step(cluster: Cluster, directory:
     assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a generation has a checksum only at its end")
-def test_input_that_ends_within_a_short_python_continuation(cluster: Cluster) -> None:
-    names = make_names("query", 110)
-    for count in (100, 110):
-        send_with_python(cluster, names[:count])
-    send_pipe(cluster, names[:105])
-    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has no end of a capture that was sent whole")
+def test_ring_that_is_first_read_after_a_wrap_and_wraps_again(cluster: Cluster, directory: Path) -> None:
+    path = directory / "ring0"
+    path.write_bytes(build_cycle(0, make_names("old", 10)))
+    overwrite_in_place(path, build_cycle(1, make_names("mid", 5)))
+    cluster.run("send", directory)
+    overwrite_in_place(path, build_cycle(1, make_names("mid", 10)))
+    overwrite_in_place(path, build_cycle(2, make_names("new", 2)))
+    cluster.run("send", directory, check=False)
+    assert set(read_delivery(cluster).counts.values()) == {1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shifted pcap record header can be valid")
+def test_ring_that_is_first_read_after_a_write_into_an_old_header(cluster: Cluster, directory: Path) -> None:
+    path, old_names = directory / "ring0", make_names("old", 10)
+    path.write_bytes(build_cycle(0, old_names))
+    overwrite_in_place(path, build_cycle(1, ["new-0"], b"xxxx"))
+    cluster.run("send", directory, check=False)
+    assert set(old_names[2:]) <= read_delivery(cluster).counts.keys()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new capture could have such packets itself")
+def test_cycle_between_two_runs_whose_records_line_up_is_reported(cluster: Cluster, directory: Path) -> None:
+    assert "at least 1 packets" in overwrite_an_unread_cycle(cluster, directory, b"").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty spool is deleted without a comparison")
+def test_loss_of_a_killed_pipe_is_reported_after_the_recovery(cluster: Cluster, tmp_path: Path) -> None:
+    tap = start_tap(cluster)
+    accept_without_results(cluster, lambda: write_input(tap, build_capture(["lost"])))
+    wait_until_released(tmp_path, 1)
+    tap.kill()
+    tap.wait()
+    recover_from_loss_of_ingress(cluster)
+    result = cluster.run("send", "-", input=build_capture(["next"]), text=False, check=False)
+    assert result.returncode == ExitCode.UNAVAILABLE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="filling so few zeros looks like an overwrite")
+def test_pauses_within_a_packet_beyond_the_preallocation_count_no_drop(cluster: Cluster, directory: Path) -> None:
+    path, names = directory / "capture", make_names("query", 10)
+    content = build_cycle(0, names, b"x" * 1400)
+    path.write_bytes(content[:7900].ljust(8192, b"\0"))
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+    wait_for_query(cluster, names[4])
+    overwrite_in_place(path, content[:8100])
+    # Each marker needs another listing.
+    for marker in make_names("marker", 3):
+        (directory / marker).write_bytes(build_capture([marker]))
+        wait_for_query(cluster, marker)
+    overwrite_in_place(path, content)
+    tap.terminate()
+    tap.wait(TIMEOUT_S)
+    assert read_delivery(cluster).dropped_count == 0

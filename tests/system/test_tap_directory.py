@@ -532,6 +532,86 @@ def test_captures_that_are_concatenated_out_of_order_are_sent_once(cluster: Clus
     check_delivery(cluster, names)
 
 
+@pytest.mark.parametrize("change", ["repair", "extension", "edit"])
+def test_changed_copy_of_concatenated_captures_is_sent(cluster: Cluster, directory: Path, change: str) -> None:
+    path, names = directory / "joined", make_names("query", 2100)
+    content = old_content = build_cycle(5, names[:100]) + build_cycle(0, names[100:])
+    if change == "repair":
+        old_content = content[:4096] + bytes(65_536) + content[69_632:]
+    elif change == "extension":
+        content = content.replace(b"query-99\0", b"edits-99\0") + build_cycle(6, ["appended"])
+        names += ["edits-99", "appended"]
+    else:
+        content = content.replace(b"query-100\0", b"edits-100\0")
+        names += ["edits-100"]
+    for version in (old_content, content):
+        path.write_bytes(version)
+        cluster.run("send", directory, check=False)
+    assert read_delivery(cluster).counts.keys() == set(names)
+    cluster.run("send", directory)
+
+
+@pytest.mark.parametrize(("header", "field_offset"), [(PCAP_HEADER, 20), (PCAPNG_HEADER, 36)], ids=["pcap", "pcapng"])
+def test_file_with_a_corrected_link_type_is_sent_again(
+    cluster: Cluster, directory: Path, header: bytes, field_offset: int
+) -> None:
+    names = make_names("query", 10)
+    records = b"".join(
+        build_record(name, 1_700_000_000 + index, header == PCAPNG_HEADER) for index, name in enumerate(names)
+    )
+    for version in (header[:field_offset] + b"\1" + header[field_offset + 1 :], header):
+        (directory / "capture").write_bytes(version + records)
+        cluster.run("send", directory)
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+def test_clock_step_within_a_capture_that_overwrites_a_sent_one(cluster: Cluster, directory: Path) -> None:
+    path, old_names, names = directory / "ring0", make_names("old", 100), make_names("new", 100)
+    path.write_bytes(build_cycle(0, old_names))
+    cluster.run("send", directory)
+    content = build_cycle(2, names[:10]) + build_cycle(1, names[10:])[len(PCAP_HEADER) :]
+    for size in (len(content) // 2, len(content)):
+        overwrite_in_place(path, content[:size])
+        cluster.run("send", directory, check=size == len(content))
+    check_delivery(cluster, old_names + names)
+
+
+@pytest.mark.parametrize("has_older_rest", [False, True])
+def test_tap_that_is_killed_within_an_unread_rest_repeats_nothing(
+    cluster: Cluster, directory: Path, has_older_rest: bool
+) -> None:
+    path, names, new_names = directory / "ring0", make_names("query", 4000), make_names("new", 5)
+    old_names = make_names("old", 4100 * has_older_rest)
+    path.write_bytes(build_cycle(0, old_names, bytes(2) + b"x" * 1000))
+    cluster.run("send", directory)
+    for count in (10, len(names)):
+        overwrite_in_place(path, build_cycle(10, names[:count], b"x" * 1000))
+        if count < len(names):
+            cluster.run("send", directory, check=False)
+    overwrite_in_place(path, build_cycle(20, new_names, b"x" * 1002))
+    tap = cluster.start("send", "--spool-bytes", 1 << 20, "--chunk-bytes", 100_000, "--rate-mbit-s", 4, directory)
+    wait_for_query(cluster, names[100])
+    tap.kill()
+    tap.wait()
+    cluster.run("send", directory, check=False)
+    assert read_delivery(cluster).counts == dict.fromkeys(old_names + names + new_names[:-1], 1)
+
+
+def overwrite_an_unread_cycle(cluster: Cluster, directory: Path, padding: bytes) -> subprocess.CompletedProcess[str]:
+    """Returns the run after a whole cycle. The next one, whose packets get `padding`, has overwritten its start."""
+    path = directory / "ring0"
+    path.write_bytes(build_cycle(0, make_names("old", 10)))
+    cluster.run("send", directory)
+    overwrite_in_place(path, build_cycle(1, make_names("mid", 8)))
+    overwrite_in_place(path, build_cycle(2, make_names("new", 3), padding))
+    return cluster.run("send", directory, check=False)
+
+
+def test_cycle_between_two_runs_is_sent_or_reported(cluster: Cluster, directory: Path) -> None:
+    assert "at least 1 packets" in overwrite_an_unread_cycle(cluster, directory, b"x" * 10).stderr
+    assert read_delivery(cluster).counts["mid-7"] == 1
+
+
 def write_backlog_of_two_writers(directory: Path) -> None:
     """Each writer has one flow, with a packet every 10 s."""
     for index in range(4):

@@ -59,10 +59,14 @@ def accept_without_results(cluster: Cluster, add_input: Callable[[], object]) ->
     wait_until(lambda: count_accepted_bytes() > accepted_bytes, "the input is accepted")
 
 
-def recover_from_loss_of_ingress(cluster: Cluster) -> None:
+def lose_ingress(cluster: Cluster) -> None:
     cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")), lose_disk=True)
     cluster.run("up", "--detach", check=False)
     wait_until(lambda: "cluster recover" in cluster.run("status", check=False).stdout, "the partitions are lost")
+
+
+def recover_from_loss_of_ingress(cluster: Cluster) -> None:
+    lose_ingress(cluster)
     wait_until(
         lambda: cluster.run("cluster", "recover", "--accept-data-loss", check=False).returncode == 0,
         "the partitions are recovered",
@@ -347,3 +351,53 @@ def test_rerun_finds_a_python_continuation_before_a_drop_count(cluster: Cluster,
     (tmp_path / "stdin").write_bytes(build_capture(names))
     cluster.run("send", "--chunk-bytes", 20_000, tmp_path / "stdin")
     assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+@pytest.mark.parametrize("first_count", [5, 100])
+def test_input_that_ends_within_a_short_python_continuation(cluster: Cluster, tmp_path: Path, first_count: int) -> None:
+    names = make_names("query", first_count + 10)
+    for count in (first_count, len(names)):
+        send_with_python(cluster, names[:count])
+    assert send_from_other_host(cluster, tmp_path, names[:-5])[0] == ExitCode.BAD_INPUT
+    check_delivery(cluster, names)
+    assert send_from_other_host(cluster, tmp_path, [*names[:first_count], "other"])[0] == 0
+    check_delivery(cluster, [*names, "other"])
+
+
+def test_spool_without_its_start_finds_a_python_continuation(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("query", 300)
+    for count in (100, 300):
+        send_with_python(cluster, names[:count])
+    tap = start_tap(cluster)
+    wait_until(lambda: any(tmp_path.rglob("progress")), "the spool exists")
+    write_until_released(tap, tmp_path, build_capture(names[:100]), 100)
+    write_input(tap, build_records(names[100:250]))
+    wait_until(lambda: list_segments(tmp_path, names[249]), "the records are spooled")
+    tap.kill()
+    tap.wait()
+    cluster.run("send", "-", input=build_capture(names), text=False, check=False)
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+def test_rerun_after_two_killed_pipes_and_a_python_continuation(cluster: Cluster) -> None:
+    names = make_names("query", 10)
+    for count in (1, 3):
+        content = build_capture(names[: count + 1])[:-20]
+        tap = start_tap(cluster)
+        write_input(tap, content)
+        wait_for_query(cluster, names[count - 1])
+        tap.kill()
+        tap.wait()
+    eagerpipe.send_file(eagerpipe.Cluster(cluster.directory), "stdin", io.BytesIO(content))
+    cluster.run("stream", "close", "stdin")
+    send_with_python(cluster, names)
+    cluster.run("send", "-", input=build_capture(names), text=False)
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+def test_directory_fails_while_its_partition_is_lost(cluster: Cluster, directory: Path) -> None:
+    write_capture(directory, 0)
+    accept_without_results(cluster, lambda: cluster.run("send", directory))
+    lose_ingress(cluster)
+    result = cluster.run("send", "--timeout-s", 3, directory, check=False)
+    assert (result.returncode, "accepted data is lost" in result.stderr) == (ExitCode.UNAVAILABLE, True)

@@ -1,6 +1,7 @@
 """Spools and ledgers after damage, I/O errors, power loss and a full spool."""
 
 import json
+import os
 import shutil
 import subprocess
 import time
@@ -13,7 +14,15 @@ from file_faults import FileFaults
 from numbered_packets import build_capture, build_records, check_delivery, make_names, wait_for_query
 from stream_results import SMALL_CLUSTER
 from test_tap_identity import restore_state, write_capture
-from test_tap_recovery import finish_tap, issue_credential, list_segments, start_tap, wait_for_message, write_input
+from test_tap_recovery import (
+    finish_tap,
+    issue_credential,
+    leave_spool,
+    list_segments,
+    start_tap,
+    wait_for_message,
+    write_input,
+)
 
 # In the file `progress`.
 RELEASED_PACKET_COUNT = slice(24, 32)
@@ -197,3 +206,12 @@ def test_killed_rerun_finds_the_end_of_a_later_generation(cluster: Cluster, tmp_
     tap.wait()
     cluster.run("send", "-", input=build_capture(names), text=False)
     check_delivery(cluster, names)
+
+
+def test_truncated_spool_with_a_damaged_progress_file_fails(cluster: Cluster, tmp_path: Path) -> None:
+    leave_spool(cluster, tmp_path, [make_names(f"batch{index}", 25) for index in range(4)])
+    (segment,) = list_segments(tmp_path, "batch3-24")
+    os.truncate(segment, segment.stat().st_size // 2)
+    next((tmp_path / "state").rglob("progress")).write_bytes(bytes(80))
+    result = cluster.run("send", "-", input=build_capture(["next"]), text=False, check=False)
+    assert (result.returncode, b"more packets than are counted" in result.stderr) == (1, True)

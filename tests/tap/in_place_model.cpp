@@ -42,6 +42,7 @@ class InPlaceWriter {
   struct Pause {
     std::string content;
     bool restarts_tap = false;
+    bool is_read_by_released_version = false;
   };
 
   const std::vector<Pause>& get_pauses() const { return pauses_; }
@@ -128,7 +129,7 @@ class InPlaceWriter {
 
   void add_pause(bool is_observed) {
     if (const bool restarts_tap = random_() % 5 == 0; is_observed) {
-      pauses_.push_back({content_, restarts_tap});
+      pauses_.push_back({content_, restarts_tap, scenario_.has_released_ledger && previous_cycle_bytes_ == 0});
     }
   }
 
@@ -210,6 +211,12 @@ class InPlaceModel {
     open_directory_input(input_directory_.get_path(), is_followed).read({writer, &ledger, is_stopping, reporter});
     is_stopping = true;
     writer.publish();
+    if (pause_index_ < writer_.get_pauses().size() &&
+        writer_.get_pauses()[pause_index_ - 1].is_read_by_released_version) {
+      for (const auto& [id, record] : ledger.get_records()) {
+        ledger.update_record(id, [](FileRecord& released) { released.tail = {}; });
+      }
+    }
     ledger.commit(writer_state);
     const std::optional<Error> failure = reporter.get_first_failure();
     outcome_.is_count_incomplete |= failure && failure->get_exit_code() == ExitCode::kFailure;

@@ -32,6 +32,8 @@ struct InPlaceScenario {
   bool pauses_in_each_cycle = false;
   /// The tap first reads the file during the second cycle.
   bool starts_within_cycle = false;
+  /// Version 0.2.0 has read the first cycle, so the ledger has no FileTail. Not with is_followed, or from `generate`.
+  bool has_released_ledger = false;
   /// The tap runs with --follow, and restarts at some pauses. Otherwise it runs once at each pause.
   bool is_followed = false;
   TimeOrder time_order = TimeOrder::kMonotonic;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <future>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace eagerpipe {
@@ -59,6 +60,17 @@ TEST(InPlaceModel, WrapWithoutAPauseRepeatsAndLosesNothing) {
     scenario.pauses_in_each_cycle = scenario.is_pcapng = scenario.truncates = true;
     scenario.header_change = HeaderChange::kNone;
   });
+}
+
+TEST(KnownIssue, RingAfterAReleasedLedgerRepeatsNothing) {
+  uint64_t repeated_count = 0;
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    InPlaceScenario scenario{.seed = seed, .pauses_in_each_cycle = true};
+    EXPECT_EQ(run_in_place_scenario(scenario).repeated_count, 0);
+    scenario.has_released_ledger = true;
+    repeated_count += run_in_place_scenario(scenario).repeated_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeated_count, 0), "repeated_count");
 }
 
 }  // namespace
