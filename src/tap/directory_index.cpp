@@ -164,9 +164,15 @@ int64_t DirectoryIndex::compute_order_time_ns(const File& file) const {
 
 bool DirectoryIndex::update_unlinked_file(File& file) {
   const std::optional<FileStatus> status = get_file_status(file.get_descriptor());
-  // An idle reader's final zeros may have been filled since.
-  if (!status || (!file.is_pending && file.sender != nullptr && file.sender->is_preallocated())) {
+  if (!status) {
     return false;
+  }
+  // An idle reader's final zeros may have been filled since, so the file is read again.
+  if (!file.is_pending && file.sender != nullptr && file.sender->is_preallocated()) {
+    file.descriptor = open_descriptor(file);
+    file.sender.reset();
+    file.counter.reset();
+    file.is_pending = true;
   }
   file.is_pending |= status->size != file.status.size;
   file.status = *status;

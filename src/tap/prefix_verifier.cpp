@@ -120,6 +120,10 @@ PrefixVerifier::Verdict PrefixVerifier::add_fragment(const InputChunk& fragment)
         record_match(fragment, index, position.offset);
       }
     }
+    // A match at the end would hide the continuations of those before it. A gap's candidates are only guesses.
+    if (!fragment.is_gap) {
+      compare_candidates(fragment);
+    }
   }
   compare_candidates(fragment);
   if (continuation_) {

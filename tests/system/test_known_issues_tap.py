@@ -207,3 +207,18 @@ def test_pauses_within_a_packet_beyond_the_preallocation_count_no_drop(cluster: 
     tap.terminate()
     tap.wait(TIMEOUT_S)
     assert read_delivery(cluster).dropped_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.2.0 did not record its last generation")
+def test_aborted_pipe_is_no_loss_of_a_released_directory(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
+    write_capture(directory, 0)
+    cluster.run("send", directory)
+    next((tmp_path / "state").rglob("last-*")).unlink()
+    tap = start_tap(cluster, "--stream", directory.name)
+    write_input(tap, build_capture(["pipe"]))
+    wait_for_query(cluster, "pipe")
+    accept_without_results(cluster, lambda: write_input(tap, build_records(["late"])))
+    tap.kill()
+    tap.wait()
+    cluster.run("stream", "abort", directory.name)
+    assert cluster.run("send", directory, check=False).returncode == 0

@@ -640,6 +640,23 @@ def test_wrong_block_length_costs_only_its_own_packet(cluster: Cluster, director
     check_delivery(cluster, names[:10] + names[11:], dropped_count=1)
 
 
+def test_file_of_zero_payloads_is_sent_after_its_removal(cluster: Cluster, directory: Path) -> None:
+    path, names = directory / "0.pcap", make_names("query", 10)
+    content = build_cycle(0, names, bytes(9000))
+    path.write_bytes(content[:15_000])
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+    wait_for_query(cluster, names[0])
+    tap.send_signal(signal.SIGSTOP)
+    wait_until_stopped(tap.pid)
+    with path.open("ab") as file:
+        file.write(content[15_000:])
+    path.unlink()
+    tap.send_signal(signal.SIGCONT)
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    check_delivery(cluster, names)
+
+
 def test_growing_file_of_zero_payloads_is_read_once(cluster: Cluster, directory: Path) -> None:
     names = make_names("query", 200)
     content = build_cycle(0, names, bytes(30_000))

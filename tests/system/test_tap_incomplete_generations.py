@@ -401,3 +401,16 @@ def test_directory_fails_while_its_partition_is_lost(cluster: Cluster, directory
     lose_ingress(cluster)
     result = cluster.run("send", "--timeout-s", 3, directory, check=False)
     assert (result.returncode, "accepted data is lost" in result.stderr) == (ExitCode.UNAVAILABLE, True)
+
+
+def test_python_continuation_of_an_aborted_pipe_is_no_loss(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("query", 300)
+    tap = start_tap(cluster)
+    write_input(tap, build_capture(names[:100]))
+    wait_for_query(cluster, names[99])
+    tap.kill()
+    tap.wait()
+    cluster.run("stream", "abort", "stdin")
+    send_with_python(cluster, names[:200])
+    assert [send_from_other_host(cluster, tmp_path, names)[0] for _ in range(2)] == [0, 0]
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
