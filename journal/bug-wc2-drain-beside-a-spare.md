@@ -1,4 +1,4 @@
-# WC2: a drain beside a spare overloaded the third node
+# WC2: a drain beside a spare overloads the third node
 
 **Found by** a model tester. 0.2.0 has it too. It explains the busy replies that rapid SIGTERM restarts of ingress nodes had caused.
 
@@ -8,10 +8,9 @@
 **Cause.** The drain ended the spare's wait, but it still had to pass a probe. The only eligible node took all primaries meanwhile, so the probe
 needed twice the role's rate against a saturated peer. The draining node counted as healthy until it had exited.
 
-**Fix.** A spare returns without a probe if fewer than two other nodes can take partitions, as it does when the other node fails instead.
+**Failed attempt.** A spare returned without a probe if fewer than two other nodes could take partitions. That gave primaries to a slow spare,
+and was [undone](bug-xc1-drain-to-a-slow-spare.md).
 
-**Not changed.** An impaired node, and a spare whose last probe has failed, still need a probe while the draining node runs.
+**Open.** Not tried: a lower threshold for the probe during such a drain, and keeping the primaries on the draining node until new backups exist.
 
-**Cost.** A flapping node can get partitions during a drain. It got them at the drain's end before.
-
-**Tests.** `HolderHealthTest.SpareReturnsWithoutAProbeWhenADrainLeavesOneOtherNode`, and `DrainDoesNotReturnANodeWhoseDiskFails` as its control.
+**Test.** `HolderHealthKnownIssue.HealthySpareReturnsWhenADrainLeavesOneOtherNode` is expected to fail.

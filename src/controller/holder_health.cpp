@@ -25,14 +25,6 @@ int count_expendable_nodes(const RoleView& view) {
   return healthy_count - std::max(2, (running_count + 1) / 2);
 }
 
-int count_eligible_nodes(const RoleView& view) {
-  int count = 0;
-  for (size_t node = 0; node < view.nodes.size(); ++node) {
-    count += view.is_eligible(node) ? 1 : 0;
-  }
-  return count;
-}
-
 double compute_mean(const std::vector<double>& values) {
   return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
 }
@@ -334,7 +326,6 @@ void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo
   Record& record = records_.at(node);
   Exclusion& exclusion = record.exclusion;
   const bool is_impaired = view.observations[node].is_impaired;
-  record.has_failed_probe &= record.state != State::kServing;
   if (!is_impaired) {
     record.slow_peer = kNoNode;
     record.path_probe = nullptr;
@@ -359,14 +350,10 @@ void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo
       exclusion.duration == kLoadControl.min_holder_exclusion &&
       now_ >= exclusion.end_time - exclusion.duration + 2 * kLoadControl.ejection_time;
   exclusion.end_time = is_spare_needed || is_capacity_needed ? std::min(exclusion.end_time, now_) : exclusion.end_time;
-  // A drain needs two nodes for its copies. A single one would take all primaries, and be too busy for a probe.
-  const bool is_drain_target =
-      record.state == State::kSpare && !record.has_failed_probe && count_eligible_nodes(view) < 2;
-  if (is_impaired && (count_expendable_nodes(view) < 0 || must_yield || is_drain_target)) {
+  if (is_impaired && (count_expendable_nodes(view) < 0 || must_yield)) {
     readmit(view, node, "its role has too few other nodes");
   } else if (!record.probes.empty() && std::ranges::all_of(record.probes, &std::optional<ProbeResult>::has_value)) {
     apply_probes(view, partitions, node);
-    record.has_failed_probe = record.state == State::kImpaired;
   } else if (review_path(view, node, delays.max_delay, start_probe) && exclusion.is_probe_due(now_) &&
              !has_delayed_shard(view, node)) {
     exclusion.record_probe(now_);

@@ -48,8 +48,6 @@ class HolderHealth {
     // A new leader runs its own probes, and retires the copies that have not moved yet.
     std::string reason = "it awaits a probe";
     bool still_replicates = false;
-    /// Since it last served.
-    bool has_failed_probe = false;
     /// The highest full share since the fault. A lull in the load is no recovery.
     double required_bytes_per_s = 0;
     /// One per shard.
