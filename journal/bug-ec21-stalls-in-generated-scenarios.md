@@ -60,6 +60,7 @@ every hop. It was dropped: no variant keeps the limit, and those that come close
 - A holder that crashes while another has 1 or 2% of its ports stalls streams for 10 to 45 s (seed 84, and `CrashBesideAHolderWithVerySlowPorts`). The only
   copy of their shared partitions must cross those ports. No fix was attempted.
 - Behind stage ports that are about 85% busy, the replays after one failure can take over 10 s (seed 9,400,031, `FailureBesideNearlyFullStagePorts`).
+- Behind ingress ports that are over 80% busy, refusals and a failover add up to over 10 s (seeds 9,800,040 and 9,800,081, `FailoverOfOverloadedIngressPorts`). No fix was attempted.
 - A stage that lacks the headroom for a failure by a few percent refuses new streams for as long as that lasts, which the stall metric counts (15 s in seed 9700180).
   The generator plans for 95%, without the cost of transfers.
 - `KnownIssue.StreamsThatFourFaultsSpareKeepTheirThroughput` repeats seed 2 until a run misses the 80%, because a single one does so by chance.
@@ -88,7 +89,12 @@ The zero was chance: the code before the later fixes also exceeds 10 s in six of
 | 9700180 | 16.2 s | A second slow node in a stage |
 | 9700056 | 11.1 s | One node of five roles crashes. An elephant replays 1.9 MB twice, because a hop closes its first new route, and the second replay takes 6 s |
 | 9700062 | 10.2 s | Four failures in a row hit one stream: ingress and sink nodes with 2 and 3% of their ports, a slow stage node, and a paused sink |
-| 9800040, 9800081, 9800097 | 10.6, 12.0, 12.4 s | Not traced. The worst stream waited for acceptance, in the first two with busy replies |
+| 9800040 | 10.6 s | Ingress ports are 82% busy on average, and the shard is overloaded. A new stream's open is refused for 6.4 s, mostly for lack of headroom, and then its first chunk for 3.5 s: each has its own limit. Without the faults, the longest stall is 6.8 s |
+| 9800081 | 12.0 s | The same load on ingress. A chunk is refused for 4 s before any fault and waits 0.9 s for the log. Then its primary pauses, and the overloaded successor takes 7 s more. Without the faults, 8.8 s |
+| 9800097 | 12.4 s | An ingress primary crashes 0.2 s after its backup has dropped to 5.6% of its ports |
+
+The last three do not come from the fixes for the second slow node and the headroom. Before those, 9800040 and 9800097 give the same log and stall,
+and 9800081 stalls for 11.5 s.
 
 The next table has every miss of the ranges from 9,600,001 and 9,700,001. The metric counts the bytes that meet a deadline. "Delivered" is the same streams' lowest ratio of delivered to due
 bytes in 3 s around a missed window. The streams, the wait (before or after acceptance) and the fullest port of a healthy node are those of the worst window.

@@ -132,6 +132,39 @@ TEST(KnownIssue, CrashBesideAHolderWithVerySlowPortsKeepsTheStallLimit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
 }
 
+// The ingress ports are over 90% busy before the fault.
+TEST(KnownIssue, FailoverOfOverloadedIngressPortsKeepsTheStallLimit) {
+  constexpr std::string_view kPatch = R"({
+    "duration_s": 20, "drain_timeout_s": 90, "partition_count": 128,
+    "nodes": {"ingress": {"count": 6, "port_rates_mbit_s": [12, 12, 12, 12], "log_limit_bytes": 1073741824}},
+    "stream_classes": [
+      {"name": "small", "count": 300, "total_mbit_s": 140, "max_chunk_bytes": 128000, "flush_interval_ms": 1000,
+       "rate_distribution": {"type": "lognormal", "sigma": 0.8}}],
+    "faults": [
+      {"at_s": 9, "action": "pause_node", "target": {"roles": ["ingress"], "select": "busiest_never_failed"}}]})";
+  double stall_s = 0;
+  for (int seed_offset = 0; seed_offset < 30 && stall_s <= 10; ++seed_offset) {
+    stall_s = run_patched_scenario(kPatch, spdlog::level::off, seed_offset)["metrics"]["max_stall_s"];
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
+}
+
+// Each result is one line, which exceeds a sink's log.
+TEST(KnownIssue, ConcurrentLinesLargerThanTheSinkLogKeepTheStallLimit) {
+  auto patch = nlohmann::json::parse(R"({
+    "duration_s": 1, "ramp_s": 0, "warmup_s": 0, "drain_timeout_s": 600, "partition_count": 32, "faults": [],
+    "nodes": {
+      "classification": {"port_rates_mbit_s": [1000]},
+      "sink": {"count": 3, "port_rates_mbit_s": [1000], "log_limit_bytes": 8388608}},
+    "stages": {"costs": {"classification": {"result_bytes": 9000000}}},
+    "stream_classes": [
+      {"name": "small", "count": 1, "total_mbit_s": 0.64, "max_chunk_bytes": 128000, "flush_interval_ms": 1000}]})");
+  ASSERT_LE(run_patched_scenario(patch.dump())["metrics"]["max_stall_s"].get<double>(), 10);
+  patch["stream_classes"][0]["count"] = 12;
+  const double stall_s = run_patched_scenario(patch.dump())["metrics"]["max_stall_s"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
+}
+
 // After both faults, the load is at most two thirds of each role's port capacity.
 TEST(KnownIssue, SlowNodesCauseNoBusyReplyWhileCapacitySuffices) {
   const bench::Report report = run_patched_scenario(R"({
