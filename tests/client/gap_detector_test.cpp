@@ -1,5 +1,6 @@
 #include "client/gap_detector.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/error.h"
@@ -86,6 +87,113 @@ TEST(GapDetector, FollowedStreamsOfTwoTenantsAreCheckedSeparately) {
   detector.check_missing_results({.stream = {.tenant = "acme"}}, true);
   detector.check_result(make_other_result(2));
   EXPECT_THROW(detector.check_result(make_result(3)), Error);
+}
+
+/// Follows one stream name of tenant "acme".
+class OverlappingGenerations : public testing::Test {
+ protected:
+  void read_result(uint32_t generation, uint64_t sequence, bool is_last = false) {
+    detector_.check_result({.stream = {"acme", "site", generation},
+                            .sequence = sequence,
+                            .is_last = is_last,
+                            .stream_id = uint64_t{8} * (generation + 1)});
+  }
+
+  /// `generation` is the latest whose results are all deleted.
+  void report_deletion(uint32_t generation, uint64_t next_sequence, bool is_stream_deleted, bool is_caught_up = true) {
+    detector_.check_missing_results(
+        {.stream = {"acme", "", generation}, .is_stream_deleted = is_stream_deleted, .next_sequence = next_sequence},
+        is_caught_up);
+  }
+
+  GapDetector detector_{true};
+};
+
+TEST_F(OverlappingGenerations, EachContinuesAfterADeletionOfReadResults) {
+  read_result(0, 0);
+  read_result(1, 0);
+  report_deletion(1, 1, true);
+  EXPECT_NO_THROW(read_result(0, 1));
+  report_deletion(0, 0, false);
+  EXPECT_NO_THROW(read_result(1, 1, true));
+  EXPECT_NO_THROW(read_result(0, 2, true));
+}
+
+TEST_F(OverlappingGenerations, NextOneStartsWhileThePreviousOneHasNoUnreadResult) {
+  read_result(0, 0);
+  report_deletion(0, 1, true);
+  EXPECT_NO_THROW(read_result(1, 0));
+  EXPECT_NO_THROW(read_result(0, 1, true));
+}
+
+TEST_F(OverlappingGenerations, EarlierOneContinuesAfterADeletionBeforeTheRead) {
+  report_deletion(1, 2, true, false);
+  report_deletion(1, 2, true);
+  EXPECT_NO_THROW(read_result(0, 3));
+  EXPECT_NO_THROW(read_result(1, 2));
+}
+
+TEST_F(OverlappingGenerations, ResultOfAnotherOneHidesNoGap) {
+  read_result(0, 0);
+  read_result(1, 0);
+  report_deletion(0, 0, false);
+  read_result(1, 1);
+  EXPECT_THROW(read_result(0, 2), Error);
+}
+
+TEST_F(OverlappingGenerations, ResultOfAnotherOneHidesNoDeletedStart) {
+  read_result(0, 0);
+  report_deletion(0, 0, false);
+  read_result(0, 1);
+  EXPECT_THROW(read_result(1, 1), Error);
+}
+
+TEST_F(OverlappingGenerations, DeletedEndOfTheEarlierOneIsAGapIfTheSinkNamesIt) {
+  read_result(0, 0);
+  read_result(1, 0);
+  EXPECT_THROW(report_deletion(0, 2, false), Error);
+}
+
+TEST_F(OverlappingGenerations, ForgottenEndOfThePreviousOneIsAGap) {
+  read_result(0, 0);
+  report_deletion(0, 0, false);
+  EXPECT_THROW(read_result(1, 0), Error);
+}
+
+TEST_F(OverlappingGenerations, JumpAfterARecoveryIsNoGapOfAnEarlierDeletion) {
+  read_result(0, 0);
+  read_result(1, 0);
+  report_deletion(1, 1, true);
+  read_result(1, 1);
+  detector_.check_missing_results({.cause = ResultsMissing::Cause::kRecovered}, true);
+  EXPECT_NO_THROW(read_result(0, 4));
+  EXPECT_NO_THROW(read_result(2, 4));
+}
+
+using OverlappingGenerationsKnownIssue = OverlappingGenerations;
+
+/// Until generation 0 continues, the reader gets the same messages as in ForgottenEndOfThePreviousOneIsAGap.
+TEST_F(OverlappingGenerationsKnownIssue, RetainedEndAfterTheNextStartIsNoGap) {
+  read_result(0, 0);
+  report_deletion(0, 0, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW({
+                            read_result(1, 0);
+                            read_result(0, 1, true);
+                          }),
+                          "results are missing");
+}
+
+/// The deletion has taken the last result of generation 0. The notice would be the same without that result.
+TEST_F(OverlappingGenerationsKnownIssue, DeletedEndBehindALaterGenerationIsAGap) {
+  read_result(0, 0);
+  read_result(1, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(
+                              {
+                                report_deletion(1, 1, true);
+                                read_result(1, 1, true);
+                              },
+                              Error),
+                          "throws nothing");
 }
 
 }  // namespace
