@@ -30,7 +30,7 @@ Not every seed has improved. In 13 the sum of repeated, mixed, undelivered and f
 have an undelivered packet more, mostly a withheld and counted last one where a repeat or a false drop was. In 26 more packets are uncounted. In 18 of those the undelivered
 packets are not more, so a false drop had hidden the loss. Nine seeds of both groups were traced:
 
-- A repeat of the whole file had delivered packets by chance: of an unread cycle that lines up, or after a shifted header. Both are in the limits below.
+- A repeat of the whole file had delivered packets by chance: of an unread cycle that lines up, which is in the limits below, or after a [shifted header](bug-ut7b-shifted-pcap-header.md).
 - A preallocated cycle that ends within the old last packet now has its own last one withheld and counted, as without preallocation. Sending it had repeated the cycle if the writer continued.
 - After an unread cycle whose rest was sent, the exit status was 0, and the withheld packet before it was not counted. The status is now 1 unless the rest starts at the last packet that was read
   (`test_cycle_between_two_runs_is_sent_or_reported`). That gives 15 more seeds status 1, each with an undelivered packet.
@@ -44,7 +44,6 @@ packets in 63 more seeds. Reporting earlier packets that directly follow the new
 - After a step back of the clock, the old rest is not earlier. A file that is first read within such a cycle is repeated at each write; before, the writes were lost.
 - A capture whose rest was sent at a first read is repeated in part if the next cycle starts before another read. So is the first one after a ledger of 0.2.0, and a few packets in 2 of 1,200 pcapng rings that neither pause nor truncate.
 - A whole cycle between two reads is not counted if its records line up with the next cycle's, and it is under 20 s long or [leaves the previous cycle's last packet](bug-xt1-clock-step-within-an-overwriting-capture.md).
-- If the new records of a pcap file end 4 bytes into an old header, a first read parses the rest as wrong packets.
 
 **Cost.** 96 bytes per ledger record, and version 3 of the ledger, which reads versions 1 and 2. A ring that wraps between two reads is read once more per cycle, and so is a file that is touched while it is open.
 

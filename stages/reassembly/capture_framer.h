@@ -83,6 +83,13 @@ class CaptureFramer {
            wire_bytes <= kMaxPlausibleBytes;
   }
 
+  /// Whether `header` looks like a pcap packet's from its fifth byte on: a second's fraction and two equal lengths.
+  /// As a record, it then ends with the next packet's seconds.
+  bool is_shifted(const uint8_t* header) const {
+    return load<uint32_t>(header) < get_ticks_per_second() && std::memcmp(header + 4, header + 8, 4) == 0 &&
+           !is_plausible(header);
+  }
+
   /// Whether the pcap packet at `header` is within an hour of `seconds`.
   bool has_time_near(const uint8_t* header, uint32_t seconds) const {
     return load<uint32_t>(header) - seconds + 3600 <= 2 * 3600;

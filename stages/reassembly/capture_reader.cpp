@@ -260,7 +260,9 @@ void CaptureReader::apply_decision(Decision decision, ByteView bytes, Item& item
     const Record record{decision.record.kind, static_cast<uint32_t>(decision.size)};
     item.outcome = parser_.parse(record, bytes.data(), item.packet);
     if (record.kind == Kind::kPcapPacket) {
-      last_seconds_ = get_framer().load<uint32_t>(bytes.data());
+      // Each record after a shifted one would be valid and shifted too, unless find_record_in_tail recognizes its time.
+      const ByteView seconds = get_framer().is_shifted(bytes.data()) ? item.bytes.last(4) : item.bytes.first(4);
+      last_seconds_ = get_framer().load<uint32_t>(seconds.data());
     } else if (item.outcome == CaptureParser::Outcome::kCorruptContents) {
       item.damage = fmt::format("corrupt pcapng block at offset {}: its contents exceed its length", offset_);
     } else if (item.outcome == CaptureParser::Outcome::kTooManyInterfaces) {

@@ -146,6 +146,20 @@ TEST(CaptureDamage, ReadingResumesWithinTheFile) {
   }
 }
 
+TEST(CaptureDamage, OverwriteThatEndsWithinARecordHeaderCostsNoLaterPacket) {
+  for (uint64_t seed = 0; seed < 20 * kFormatCount; ++seed) {
+    std::mt19937_64 random(seed);
+    const TestFile file = make_file(seed % kFormatCount, kFirstPort, kStartSeconds, random);
+    const int64_t start_s = kStartSeconds + std::array{0, 1000, 100'000}[random() % 3];
+    const TestFile next = make_file(seed % kFormatCount, kSecondPort, start_s, random);
+    // Without its first 4 bytes, a pcap header has a valid length, which ends 4 bytes into the next header.
+    const size_t end = file.packet_offsets[2] + 4;
+    const auto report = reassemble(next.bytes.substr(0, next.packet_offsets[1]) + file.bytes.substr(end));
+    EXPECT_THAT(list_lost_packets(report, file, 0, end), IsEmpty()) << "seed " << seed;
+    EXPECT_EQ(report.errors.size(), 1) << "seed " << seed;
+  }
+}
+
 TEST(CaptureDamage, ZeroFilledTailIsOneErrorAndNoPacket) {
   const auto report = reassemble(PcapBuilder().add(make_udp_frame("x")).bytes + make_zeros(8192));
   EXPECT_THAT(report.errors, ElementsAre(HasSubstr("corrupt pcap record")));

@@ -165,15 +165,6 @@ def test_ring_that_is_first_read_after_a_wrap_and_wraps_again(cluster: Cluster, 
     assert set(read_delivery(cluster).counts.values()) == {1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shifted pcap record header can be valid")
-def test_ring_that_is_first_read_after_a_write_into_an_old_header(cluster: Cluster, directory: Path) -> None:
-    path, old_names = directory / "ring0", make_names("old", 10)
-    path.write_bytes(build_cycle(0, old_names))
-    overwrite_in_place(path, build_cycle(1, ["new-0"], b"xxxx"))
-    cluster.run("send", directory, check=False)
-    assert set(old_names[2:]) <= read_delivery(cluster).counts.keys()
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new capture could have such packets itself")
 def test_cycle_between_two_runs_whose_records_line_up_is_reported(cluster: Cluster, directory: Path) -> None:
     assert "at least 1 packets" in overwrite_an_unread_cycle(cluster, directory, b"").stderr

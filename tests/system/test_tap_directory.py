@@ -467,6 +467,14 @@ def test_ring_that_is_first_read_within_a_cycle(cluster: Cluster, directory: Pat
     assert [counts[name] for name in names] == [1] * len(names)
 
 
+def test_ring_that_is_first_read_after_a_write_into_an_old_header(cluster: Cluster, directory: Path) -> None:
+    path, old_names = directory / "ring0", make_names("old", 10)
+    path.write_bytes(build_cycle(0, old_names))
+    overwrite_in_place(path, build_cycle(1, ["new-0"], b"xxxx"))
+    cluster.run("send", directory, check=False)
+    assert set(old_names[2:]) <= read_delivery(cluster).counts.keys()
+
+
 def test_ring_whose_header_changes_before_its_packets(cluster: Cluster, directory: Path) -> None:
     path, names = directory / "ring0", make_names("old", 10)
     path.write_bytes(build_cycle(0, names))
