@@ -6,4 +6,4 @@
 
 **Fix.** Both name it.
 
-**Test.** `test_node_changes_its_role_after_its_removal`.
+**Test.** `test_node_changes_its_role_after_its_removal`. With the refusal's advice removed, it fails at the wait for that message.

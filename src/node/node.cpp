@@ -47,17 +47,17 @@ FileDescriptor lock_data_directory(const std::filesystem::path& directory) {
   return lock;
 }
 
-size_t count_log_directories(const NodeConfig& config) {
-  size_t count = 0;
-  while (config.has_log() && std::filesystem::exists(get_log_directory(config, count))) {
-    ++count;
+/// The first shard index from `index` on that has no log directory.
+size_t find_missing_log_index(const NodeConfig& config, size_t index) {
+  while (config.has_log() && std::filesystem::exists(get_log_directory(config, index))) {
+    ++index;
   }
-  return count;
+  return index;
 }
 
 /// Each log directory needs its shard, or its partitions would seem lost.
 NodeConfig keep_existing_shards(NodeConfig config) {
-  while (config.has_log() && std::filesystem::exists(get_log_directory(config, config.shard_count))) {
+  for (const size_t end_index = find_missing_log_index(config, config.shard_count); config.shard_count < end_index;) {
     spdlog::warn("the disk has the log of shard {}, so that runs too", config.shard_count++);
   }
   if (config.transfer_buffer_limit_bytes < config.shard_count * BufferPool::kMinLimitBytes) {
@@ -123,7 +123,7 @@ Node::Node(NodeConfig config, std::function<void()> request_restart)
       agent_thread_("agent", config_, emulator_.get()) {
   try {
     // A refused node must leave no shard behind, because the directory's owner would adopt it.
-    start_shards(std::min<size_t>(count_log_directories(config_), config_.shard_count));
+    start_shards(std::min<size_t>(find_missing_log_index(config_, 0), config_.shard_count));
     agent_thread_.submit([this] { open_saved_map(); }).get();
     start_shards(config_.shard_count);
     const auto restart_node = [this, request_restart = std::move(request_restart)](bool is_map_discarded) {
