@@ -1,6 +1,7 @@
 #include "controller/etcd_map_store.h"
 
 #include <algorithm>
+#include <functional>
 
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
@@ -162,7 +163,7 @@ void EtcdMapStore::campaign() {
     map_revision_ = entry.at("mod_revision");
     updates.emplace_back(update.begin(), update.end());
   }
-  preempted_value_ = leader.value("value", "");
+  preempted_values_.insert(leader.value("value", ""));
   is_leader_ = true;
   loop_.post([this, term = ++term_, updates = std::move(updates)] {
     announced_term_ = term;
@@ -172,11 +173,11 @@ void EtcdMapStore::campaign() {
 
 bool EtcdMapStore::may_preempt(const std::string& leader_value) {
   const std::lock_guard lock(mutex_);
-  if (std::ranges::count(failed_incarnations_, leader_value, encode_incarnation) == 0) {
-    preempted_value_.clear();
-    return false;
-  }
-  return leader_value != preempted_value_;
+  const auto has_failed = [this](const std::string& value) {
+    return std::ranges::count(failed_incarnations_, value, encode_incarnation) > 0;
+  };
+  std::erase_if(preempted_values_, std::not_fn(has_failed));
+  return has_failed(leader_value) && !preempted_values_.contains(leader_value);
 }
 
 bool EtcdMapStore::renew_lease() {

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "controller/etcd_client.h"
@@ -29,7 +30,7 @@ class EtcdMapStore : public MapStore {
   /// One request, or a few. Returns the time until the next step. Throws Error.
   Duration step(bool is_candidate, const std::optional<StoredUpdate>& update);
   void campaign();
-  /// Once per failure, so that two controllers that have lost only each other do not alternate.
+  /// Once per failure of each leader, so that controllers that have lost only each other do not alternate.
   bool may_preempt(const std::string& leader_value);
   bool renew_lease();
   void store_update(const StoredUpdate& update);
@@ -57,7 +58,8 @@ class EtcdMapStore : public MapStore {
   EtcdClient client_;
   std::string leader_key_;
   std::string leader_value_;
-  std::string preempted_value_;
+  /// The values of the leaders that this controller has replaced, and has not heard since.
+  std::set<std::string> preempted_values_;
   std::string map_key_prefix_;
   std::string lease_id_;
   TimePoint lease_renewal_time_;

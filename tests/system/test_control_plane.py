@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -77,6 +78,32 @@ def test_status_reports_a_holder_that_is_cut_off_without_a_leader(start_cluster)
     cluster.kill(*(node["name"] for node in cluster.get_nodes("controller")))
     cluster.request("ingress-0", "/faults/peers", {"blocked_nodes": ["ingress-1", "ingress-2"]})
     wait_until(lambda: cluster.run("status", check=False).returncode == ExitCode.UNAVAILABLE, "status exits 11", 20)
+
+
+def test_controllers_that_hear_only_the_other_nodes_keep_one_leader(start_cluster):
+    cluster = start_cluster(
+        "nodes = { count = 1, controller.count = 3, controller.port_rates_mbit_s = [0], ingress.count = 2, "
+        "sink.count = 2 }\n"
+    )
+    names = [node["name"] for node in cluster.get_nodes("controller")]
+
+    def count_terms() -> int:
+        logs = [(cluster.directory / f"logs/{name}.log").read_text() for name in names]
+        return sum(log.count("this controller leads") for log in logs)
+
+    # The controllers' timing decides whether they alternate, so the fault is repeated.
+    for _ in range(3):
+        cluster.wait_until_healthy()
+        previous_term_count = count_terms()
+        for name in names:
+            cluster.request(name, "/faults/peers", {"blocked_nodes": [other for other in names if other != name]})
+        wait_until(lambda count=previous_term_count: count_terms() > count, "a standby has taken the lead")
+        time.sleep(4)
+        # Each may preempt each other one once. As many terms again are allowed for leases that expire under load.
+        assert count_terms() - previous_term_count <= 2 * len(names) * (len(names) - 1)
+        for name in names:
+            cluster.request(name, "/faults/peers", {"blocked_nodes": []})
+        time.sleep(2)  # The links between the controllers connect again.
 
 
 @pytest.mark.parametrize("lost_member_count", [2, 3])
