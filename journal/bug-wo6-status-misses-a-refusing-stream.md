@@ -11,3 +11,9 @@
 **Cost.** None.
 
 **Test.** `IngressRestartTest.StreamWhoseCheckpointIsAheadOfTheSinkAcceptsNoChunk` now checks the status, and fails without the fix.
+
+**Can that reply advise an abort of a repairable stream?** No. A stage is loaded only for the restore section, after the route has attached, and by then the position is compared. On real processes, after a full restart with a
+missing plugin, a corrupt one or a failing `create_processor`, the tap and `status` named that cause and no abort.
+
+Another reply did: when stalled streams fill a tenant's share of the log, it said "see `stream abort`", even for a stage that was only down. It now refers to `status`.
+`BlockedSpaceTest.ReasonForStalledStreamsAdvisesNoAbort` fails without that.

@@ -24,7 +24,7 @@ std::string_view describe_retention(const IngressStream& stream) {
     return "a stage cannot write a stream's snapshot, so its chunks stay in the ingress log; see `stream close`";
   }
   if (routes.is_failing() || stream.get_stall_time() > kMaxStallTime) {
-    return "stalled streams fill the tenant's share of the ingress log; see `stream abort`";
+    return "stalled streams fill the tenant's share of the ingress log; `status` names their cause";
   }
   return {};
 }

@@ -94,6 +94,24 @@ TEST_F(BlockedSpaceTest, ChunksOfStreamsWithFailingSnapshots) {
   expect_default_tenant_to_continue();
 }
 
+// `pipeline apply` or a restart of the stage can continue such a stream, and `stream abort` would discard its chunks.
+TEST_F(BlockedSpaceTest, ReasonForStalledStreamsAdvisesNoAbort) {
+  schedule_.partition_count = 1;
+  schedule_.roles[2].node_count = 1;
+  add_stream(100, 50'000, 10ms, 1s);
+  start_cluster();
+  cluster_->start_load();
+  SimulatedNode& stage = cluster_->get_node("stage0-0");
+  simulation_.run_for(1100ms);
+  stage.stop(false);
+  simulation_.run_for(20s);
+  const nlohmann::json tenants = get_holder(kIngressRole, 0).get_shard_statuses()[0]["role"]["limited_tenants"];
+  ASSERT_EQ(tenants.size(), 1);
+  EXPECT_TRUE(tenants[0]["reason"].get<std::string>().ends_with("`status` names their cause")) << tenants;
+  stage.start();
+  EXPECT_TRUE(wait_for_all_results(60s));
+}
+
 TEST_F(BlockedSpaceTest, QuarantinedChunksOfManyStreams) {
   schedule_.stages = {{.poison_interval = 1}};
   for (int index = 0; index < 8; ++index) {
