@@ -11,7 +11,7 @@ from typing import Any
 
 import pytest
 from conftest import BUILD_DIRECTORY, TIMEOUT_S, Cluster, ExitCode, parse_lines, run_eagerpipe, wait_until
-from export_destinations import Database, read_exported_files, start_database
+from export_destinations import POSTGRESQL_DIRECTORIES, Database, read_exported_files, start_database
 from numbered_packets import build_capture, make_names
 from stream_results import SMALL_CLUSTER, analyze, generate_capture, get_chunks, group_by_stream
 from test_stored_data import count_unread_bytes
@@ -539,6 +539,39 @@ def test_exporter_probes_an_idle_database_connection(start_cluster):
             return next((row[5][3:] for row in rows if row[2] == f"0100007F:{port:04X}" and row[5][:2] == "02"), None)
 
         assert int(wait_until(find_keepalive_timer, "the connection is idle"), 16) <= 60 * os.sysconf("SC_CLK_TCK")
+
+
+@pytest.mark.parametrize("first_scope", [["--tenant", "default"], ["--all-tenants"]])
+def test_second_of_two_exporters_that_begin_at_once_continues_after_its_refusal(start_cluster, database, first_scope):
+    cluster = start_cluster(SMALL_CLUSTER)
+    expected = send_stream(cluster, "a")
+    cluster_id = cluster.request("controller-0", "/summary")["cluster_id"]
+
+    def wait_for_advisory_lock(condition: str) -> None:
+        statement = f"SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND {condition}"
+        wait_until(lambda: database.query(statement), f"an advisory lock is {condition}")
+
+    # The second exporter takes this lock after it has listed the destination's consumers, and before it adds its own.
+    with subprocess.Popen([POSTGRESQL_DIRECTORIES[-1] / "psql", "-X", database.url], stdin=subprocess.PIPE) as session:
+        session.stdin.write(f"SELECT pg_advisory_lock(hashtext('{cluster_id}'), hashtext('second'));\n".encode())
+        session.stdin.flush()
+        wait_for_advisory_lock("granted")
+        second_command = ("export", "--consumer", "second", "--once", "--to", database.url)
+        second = cluster.start(*second_command, stderr=subprocess.PIPE, text=True)
+        wait_for_advisory_lock("NOT granted")
+        first = cluster.start("export", "--consumer", "first", *first_scope, "--to", database.url)
+        wait_until(lambda: database.read_events() == expected, "the first exporter has exported the stream")
+    assert "has begun to export to this destination; start the export again" in second.communicate(timeout=TIMEOUT_S)[1]
+    assert second.returncode == 1
+
+    if first_scope == ["--all-tenants"]:
+        assert "consumer delete first" in cluster.run(*second_command, check=False).stderr
+        cluster.run("consumer", "delete", "first")
+    cluster.run(*second_command)
+    expected += send_stream(cluster, "b")
+    assert first.wait(TIMEOUT_S) != 0
+    cluster.run(*second_command)
+    assert database.read_events() == expected
 
 
 def test_successor_excludes_an_exporter_that_restarts_while_its_consumer_is_created(start_cluster, database):
