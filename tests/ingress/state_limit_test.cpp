@@ -1,4 +1,6 @@
 // How streams continue after a stage has shed them at worker.state_limit_bytes.
+#include <gtest/gtest-spi.h>
+
 #include "tests/ingress/ingress_fixture.h"
 
 namespace eagerpipe::sim {
@@ -20,7 +22,41 @@ class StateLimitTest : public IngressFixture {
     });
     cluster_->start_load();
   }
+
+  /// Runs until all streams are complete. The state is summed over both nodes.
+  uint64_t measure_peak_state_bytes() {
+    uint64_t peak_bytes = 0;
+    EXPECT_TRUE(poll_until(
+        [&] {
+          peak_bytes = std::max(peak_bytes, sum_status_field("stage0", "state_bytes"));
+          return history_->is_complete(true);
+        },
+        120s));
+    return peak_bytes;
+  }
+
+  /// Starts 100 streams on two nodes with room for 10 each, and returns the peak state per limit.
+  double measure_overshoot_ratio(Duration start_interval) {
+    for (int index = 0; index < 100; ++index) {
+      add_stream(4, 100, 1s, 1s + start_interval * index);
+    }
+    start_load(10);
+    const uint64_t peak_bytes = measure_peak_state_bytes();
+    EXPECT_GT(sum_status_field(kIngressRole, "busy_reply_count"), 0);
+    return static_cast<double>(peak_bytes) / (2 * 10 * kStateBytes);
+  }
 };
+
+using KnownIssueStateLimit = StateLimitTest;
+
+TEST_F(StateLimitTest, StreamsThatStartInTurnStayNearTheLimit) {
+  EXPECT_LT(measure_overshoot_ratio(100ms), 2);
+}
+
+TEST_F(KnownIssueStateLimit, StreamsThatStartTogetherStayNearTheLimit) {
+  const double ratio = measure_overshoot_ratio(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ratio, 2), "ratio");
+}
 
 TEST_F(StateLimitTest, ManySmallStreamsResumeSoonAfterAStageNodeHasReturned) {
   for (int index = 0; index < 320; ++index) {
@@ -56,14 +92,7 @@ TEST_F(StateLimitTest, ResumedStreamsExceedTheLimitOnlySlightly) {
   simulation_.run_for(3s);
   cluster_->get_node("stage0-0").stop(false);
   simulation_.run_for(3s);
-  uint64_t max_state_bytes = 0;
-  EXPECT_TRUE(poll_until(
-      [&] {
-        max_state_bytes = std::max(max_state_bytes, sum_status_field("stage0", "state_bytes"));
-        return history_->is_complete(true);
-      },
-      120s));
-  EXPECT_LE(max_state_bytes, 220 * kStateBytes * 9 / 8);
+  EXPECT_LE(measure_peak_state_bytes(), 220 * kStateBytes * 9 / 8);
 }
 
 // Only one shard exceeds its limit at first, so the pipeline is not full.
