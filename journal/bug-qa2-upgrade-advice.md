@@ -12,4 +12,5 @@ has all of its open flows, and that release cannot store a result in pieces. The
 and ends no flow.
 
 **Test.** With the builds of 0.1.0 and 0.2.0 and 256 MiB logs, every stream had its checkpoint after the minute, the second upgrade was accepted, and each query had
-one event. CI has neither build, so `test_refusal_changes_no_data_and_ends_at_a_recovery` checks only the message.
+one event. CI has neither build, so `test_refusal_changes_no_data_and_ends_at_a_recovery` checks the message, and `test_upgrade_after_a_raised_log_limit_has_each_event_once` starts from
+an archive of 0.2.0 that has followed it.

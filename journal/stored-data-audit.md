@@ -24,6 +24,7 @@ The last column says what the audit had to add. Each added test passed at once, 
 | `cluster recover` with one node of a role | Start a second | `test_recover_with_one_running_sink_asks_for_a_second` | The survivor's results |
 | A drain that leaves copies | Keep the disk, and start the node | `test_drain_that_leaves_copies_fails` | |
 | An inexact upgrade | Run the previous release for a minute | `test_upgrade_after_the_named_step_has_each_event_once` | |
+| The same, for a stream without a checkpoint | Raise `log.limit_bytes` | `test_upgrade_after_a_raised_log_limit_has_each_event_once` | The test |
 | The same, for a stuck stream | `cluster recover` | `test_refusal_changes_no_data_and_ends_at_a_recovery` | |
 | Tombstones fill the log | Raise `log.limit_bytes` | `test_oldest_tombstones_make_room_for_new_streams` | |
 | A close or abort that is not committed | Run it again | `test_close_does_not_succeed_without_its_commit` | |
@@ -33,13 +34,23 @@ The last column says what the audit had to add. Each added test passed at once, 
 | A database that is restored under its exporter | Start the export again | `test_exporter_exits_after_a_restore_and_its_next_run_fills_the_gap` | |
 | A directory, likewise | The same | `test_exporter_exits_after_a_restore_of_its_directory_and_its_next_run_fills_the_gap` | The test |
 | Two consumers of the same results in one destination | Delete the other | `test_new_consumer_name_continues_a_destination` | |
-| Two that begin at once | Start the export again | `test_successor_excludes_an_exporter_that_restarts_while_its_consumer_is_created` | |
+| Two that begin at once | Start the export again | `test_second_of_two_exporters_that_begin_at_once_continues_after_its_refusal` | The test |
 | A destination of 0.1.0 whose consumer is deleted | Run `export` once with that name | `test_destination_of_the_first_release_needs_a_run_of_its_deleted_consumer` | The test |
 | Tables of 0.1.0 and another role | Run `export` as their owner | `test_role_without_create_exports_and_only_the_owner_upgrades_tables` | |
 | A spool that cannot be compared | The path of the kept capture | `test_uncompared_spool_of_a_killed_tap_is_kept` | |
 
-Two steps have no test. The refused upgrade also advises raising `log.limit_bytes` under the previous release, whose program the tests do not have; they use archives of its data. Two exporters that
-begin at once are not forced into that order, so the test accepts either refusal.
+A PostgreSQL advisory lock forces the two exporters into their order. The tests do not have the previous release's program, so they start from archives that it wrote while it followed the advice.
+A model also ran all steps of a refused upgrade on one cluster directory, with the programs of 0.2.0 (`ab4c5db`) and 0.3.0. One stream had 24,001 open UDP flows, the logs had 16 MiB, and the results were exported and deleted.
+
+| Step | Result |
+| --- | --- |
+| Upgrade | Refused |
+| 0.2.0 for a minute, with its consumer | `checkpoint_count` stays 1, `result_count` is 3 |
+| Upgrade | Refused again |
+| 0.2.0 with logs of 64 MiB | `checkpoint_count` is 3 after 33 s |
+| Upgrade, `stream close`, `export` | Accepted. Each of the 24,002 queries has one event, there are 24,001 `flow` events, and no `error`. |
+
+With 12,001 flows, the first minute was enough.
 
 ## Bugs that the journal and the manual of 0.2.0 had admitted
 
