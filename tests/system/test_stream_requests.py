@@ -11,7 +11,8 @@ from pathlib import Path
 import eagerpipe
 import pytest
 from conftest import Cluster, ExitCode, run_eagerpipe, wait_until
-from numbered_packets import build_capture
+from numbered_packets import PCAP_HEADER, build_capture
+from test_continued_flow_upgrade import build_exchange
 
 CONFIG = "cluster.partition_count = 4\n[nodes]\ncount = 1\nport_rates_mbit_s = [0]\ningress.count = 2\nsink.count = 2\n"
 
@@ -97,6 +98,19 @@ def test_request_whose_answer_is_lost_spares_the_next_generation(start_cluster, 
     assert cluster.run("stream", "abort", "--generation", 2, "site", check=False).returncode == ExitCode.BAD_INPUT
 
 
+@pytest.mark.parametrize("command", ["abort", "close"])
+def test_events_that_wait_in_an_open_flow_are_delivered_or_reported_as_discarded(start_cluster, command):
+    cluster = start_cluster(CONFIG)
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "site") as tap:
+        # Without the connection's start, the events wait until their statuses are certain.
+        tap.send_chunk(PCAP_HEADER + b"".join(record for index in range(3) for record in build_exchange(index)))
+    wait_until(lambda: cluster.run("results").stdout, "the chunk has its result")
+    cluster.run("stream", command, "site")
+    events = cluster.read_results(1)
+    is_reported = any("open flows are discarded" in event["error"]["message"] for event in events if "error" in event)
+    assert (sum("http" in event for event in events), is_reported) == ((0, True) if command == "abort" else (3, False))
+
+
 def test_commands_refuse_a_cluster_of_an_earlier_release_before_any_request(start_cluster, tmp_path):
     cluster = start_cluster(CONFIG)
     requested_paths = []
@@ -116,6 +130,35 @@ def test_commands_refuse_a_cluster_of_an_earlier_release_before_any_request(star
             result = run_eagerpipe(*command, "--cluster", tmp_path / "client.toml", check=False)
             assert result.returncode == ExitCode.BAD_INPUT and "runs an earlier release" in result.stderr
     assert not requested_paths
+
+
+def test_commands_name_the_cause_of_answers_of_the_first_release(start_cluster, tmp_path):
+    cluster = start_cluster(CONFIG)
+    cluster.run("consumer", "create", "archive")
+    leader = cluster.find_leader()
+
+    class FirstReleaseProxy(JsonHandler):
+        """Passes the leader's answers on, without fields that 0.1.0 lacks."""
+
+        def forward_request(self, body: object) -> None:
+            def convert_fields(fields: dict) -> dict:
+                fields |= {"admin_url": url} if "admin_url" in fields else {}
+                return {key: value for key, value in fields.items() if key not in ("owner", "clocks", "problems")}
+
+            self.send_json(json.loads(json.dumps(cluster.request(leader, self.path, body)), object_hook=convert_fields))
+
+        def do_GET(self) -> None:
+            self.forward_request(None)
+
+        def do_POST(self) -> None:
+            self.forward_request(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+
+    commands = [("status",), ("top", "--count", 1), ("consumer", "list"), ("consumer", "create", "other")]
+    commands.append(("export", "--consumer", "new", "--once", "--to", tmp_path / "output"))
+    with serve_as_controller(cluster, FirstReleaseProxy, tmp_path / "client.toml") as url:
+        for command in commands:
+            result = run_eagerpipe(*command, "--cluster", tmp_path / "client.toml", check=False)
+            assert result.returncode == ExitCode.BAD_INPUT and "runs an earlier release" in result.stderr, result
 
 
 def test_status_names_the_generation_of_a_stalled_stream(start_cluster):
