@@ -22,5 +22,8 @@ A ping now follows. Asking at every silence of 2 s filled 256 kb/s with maps, an
 **Open.** 20 processes on 256 kb/s still lose links, because their smallest windows queue for up to 4 s, and some give up while their first maps fill the link.
 `test_send_windows_that_share_a_slow_link_keep_its_queue_short` is expected to fail for that rate.
 
+**Mutations.** `test_map_update_changes_the_known_map` failed when an unchanged partition kept its old addresses, and when a known element hid its change. It passed when the sink's delta
+was applied to the ingress partitions, because both had the same holders. They now differ, and it fails for all three.
+
 **Tests.** `test_tap_leaves_a_replaced_primary_before_its_silence_timeout`, `test_unchanged_map_is_not_sent_again`, `test_distant_client_gets_a_change_of_the_map`,
 `test_map_update_changes_the_known_map`, `test_handshake_may_take_longer_than_a_silence`, `test_tap_outlasts_a_silence_that_recurs_on_every_link`, `test_exiting_python_thread_delays_no_new_link`.

@@ -25,3 +25,24 @@ Frames fit the window, which starts at 8 KiB and can fall to 2 KiB, because 20 w
 **Cost.** A window grows more slowly on a very long path: in the model, a new tap with a round trip of 2 s sends about half as much in its first minute. With 600 ms there is no difference.
 
 **Tests.** `test_send_windows_that_share_a_slow_link_keep_its_queue_short`; `test_send_window_fills_a_link_whose_round_trip_rises` still shows UL1.
+
+## Open: a short queue
+
+**Found by** a model tester. Behind the kernel's `tbf` at 1 Mb/s with a queue of 50 ms, the taps' links time out. These runs had threads of one process, no TLS, and no added delay.
+
+| Taps | Chunk, kB | Queue, ms | Duration, s | Reconnects |
+| --- | --- | --- | --- | --- |
+| 5 | 215 | 50 | 12 | 0 |
+| 20 | 215 | 50 | 52 | 30 |
+| 20 | 215 | 3,000 | 41 | 0 |
+| 20 | 300 | 50 | 211 | 122 |
+| 20 | 300 | 3,000 | 219 | 25 |
+
+No tap gave up in these runs, nor with 40 taps or chunks of 20 kB or 1 MB.
+
+**Probable cause**, not traced. The queue holds about six packets, fewer than the taps' smallest windows, and drops instead of delaying. TCP's retransmission backoff then silences a
+connection for longer than the 3 s of the silence timeout.
+
+**Not tried.** No fix. Pacing below one frame per round trip would retune the window again, and a longer timeout delays each failover.
+
+**Test.** `test_links_that_share_a_short_queue_do_not_time_out[20-90]` is expected to fail; one tap is its control.

@@ -10,6 +10,7 @@
 a reader that has the substitute would discard the true results after a return to the later disks.
 
 **Open.** The second end still comes if the last chunk had another origin, or the sink has no result to take the origin from. Readers keep ended streams by origin, not by identifier.
+It also follows `cluster recover` of a sink partition from an old disk, which was a tester's lead and is reproduced with another origin. No further fix was tried.
 WO7's fix stays, because without it the same streams end silently for the readers that do lack results.
 
-**Tests.** `test_only_a_reader_without_the_end_gets_the_error[close read]` fails without the fix; `[restart close read]` is expected to fail. `test_substitute_end_hides_no_result_of_later_disks` guards the second rejected design.
+**Tests.** `test_only_a_reader_without_the_end_gets_the_error[close read]` fails without the fix; `[restart close read]` is expected to fail, as are `..._after_a_deletion[True]` and `..._of_a_recovery[True]`. `test_substitute_end_hides_no_result_of_later_disks` guards the second rejected design.

@@ -236,19 +236,23 @@ def test_map_update_changes_the_known_map():
     def encode_delta(size, changes):
         return pack("II", size, len(changes)) + b"".join(pack("I", index) + value for index, value in changes.items())
 
-    def encode_update(base_version, ports, primaries):
+    def encode_partitions(primaries):
+        return encode_delta(3, {index: pack("IBIHHQB", 1, 0, 1, node, 0, 1, 0) for index, node in primaries.items()})
+
+    def encode_update(base_version, ports, ingress_primaries, sink_primaries):
         nodes = {
             index: pack_string("") * 3 + pack("QBII", 1, 0, 1, 1) + pack_string("host") + pack("HI", port, 0)
             for index, port in ports.items()
         }
-        partitions = {index: pack("IBIHHQB", 1, 0, 1, node, 0, 1, 0) for index, node in primaries.items()}
         content = pack("QQQ", 1, base_version, base_version + 1) + encode_delta(2, nodes)
-        return pack("BI", 1, 0) + zlib.compress(content + encode_delta(3, partitions) * 2)
+        content += encode_partitions(ingress_primaries) + encode_partitions(sink_primaries)
+        return pack("BI", 1, 0) + zlib.compress(content)
 
-    old_map = _apply_update(ClusterMap(0, [], [], []), encode_update(0, {0: 10, 1: 11}, {0: 0, 1: 0, 2: 1}))
-    new_map = _apply_update(old_map, encode_update(1, {1: 12}, {1: 1}))
-    for partitions in (new_map.ingress_partitions, new_map.sink_partitions):
-        assert [partition.primary for partition in partitions] == [(("host", port),) for port in (10, 12, 12)]
+    snapshot = encode_update(0, {0: 10, 1: 11}, {0: 0, 1: 0, 2: 1}, {0: 1, 1: 1, 2: 0})
+    old_map = _apply_update(ClusterMap(0, [], [], []), snapshot)
+    new_map = _apply_update(old_map, encode_update(1, {1: 12}, {1: 1}, {1: 0}))
+    for partitions, ports in [(new_map.ingress_partitions, (10, 12, 12)), (new_map.sink_partitions, (12, 10, 10))]:
+        assert [partition.primary for partition in partitions] == [(("host", port),) for port in ports]
 
 
 @pytest.mark.parametrize("failure_count", [6, 1000])

@@ -14,6 +14,7 @@ from export_destinations import start_database
 from node_processes import start_node
 from numbered_packets import make_names, read_delivery, wait_for_query
 from stream_results import SMALL_CLUSTER
+from test_python_client_faults import list_holders
 from test_reader_restore import Readers, count_stored_streams, get_stream_state, send_query
 
 database = pytest.fixture(start_database, name="database")
@@ -122,6 +123,12 @@ def test_stream_that_is_older_than_a_forgotten_one_gets_an_error(start_cluster, 
         pytest.fail("the stream has no error event")
 
 
+def check_error_counts(readers: Readers, expected_count: int) -> None:
+    for reader, events in readers.read_events().items():
+        if (error_count := sum("error" in event for event in events)) != expected_count:
+            pytest.fail(f"{reader} has {error_count} error events")
+
+
 @pytest.mark.parametrize(
     "steps",
     [
@@ -151,9 +158,58 @@ def test_only_a_reader_without_the_end_gets_the_error(start_cluster, tmp_path, d
     assert "error" in {event["event_type"] for event in cluster.read_results(1)}
     readers.read_results()
     readers.check_queries(["first", "second"])
-    for reader, events in readers.read_events().items():
-        if (error_count := sum("error" in event for event in events)) != steps.endswith("close"):
-            pytest.fail(f"{reader} has {error_count} error events")
+    check_error_counts(readers, int(steps.endswith("close")))
+
+
+@pytest.mark.parametrize(
+    "is_deleted", [False, pytest.param(True, marks=mark_known_issue("the sink has no result with the stream's origin"))]
+)
+def test_only_a_reader_without_the_end_gets_the_error_after_a_deletion(start_cluster, tmp_path, database, is_deleted):
+    cluster = start_cluster(ONE_PARTITION_CLUSTER, "--set", "sink.retention_s=0")
+    readers = Readers(cluster, tmp_path, database)
+    cluster.run("consumer", "create", "idle")
+    send_query(cluster, "first")
+    wait_for_query(cluster, "first")
+    readers.read_results()
+    if is_deleted:
+        cluster.run("consumer", "delete", "idle")
+        wait_until(lambda: not cluster.run("results").stdout, "the sink has deleted the result")
+        cluster.run("consumer", "create", "idle")
+    create_snapshots(cluster, ["sink"], tmp_path)
+    finish_stream(cluster, "open")
+    readers.read_results()
+    restore_with_earlier_role(cluster, "sink", tmp_path)
+    cluster.up()
+    assert "error" in {event["event_type"] for event in cluster.read_results(1)}
+    readers.read_results()
+    readers.check_queries(["first"])
+    check_error_counts(readers, 0)
+
+
+@pytest.mark.parametrize(
+    "has_new_origin", [False, pytest.param(True, marks=mark_known_issue("the last chunk's origin is unknown"))]
+)
+def test_only_a_reader_without_the_end_gets_the_error_of_a_recovery(start_cluster, tmp_path, database, has_new_origin):
+    cluster = start_cluster(ONE_PARTITION_CLUSTER)
+    readers = Readers(cluster, tmp_path, database)
+    send_query(cluster, "first")
+    wait_for_query(cluster, "first")
+    create_snapshots(cluster, ["sink"], tmp_path)
+    if has_new_origin:
+        cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")))
+        cluster.up()
+    finish_stream(cluster, "open")
+    readers.read_results()
+    holder = cluster.get_node(list_holders(cluster, "sink", "open")[0])
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("sink")), lose_disk=True)
+    shutil.move(tmp_path / holder["name"], holder["data_directory"])
+    cluster.up()
+    wait_until(lambda: "empty, corrupt or old" in cluster.run("status", check=False).stdout, "the loss is known")
+    cluster.run("cluster", "recover", "--accept-data-loss")
+    assert "error" in {event["event_type"] for event in cluster.read_results(1)}
+    readers.read_results()
+    readers.check_queries(["first"])
+    check_error_counts(readers, 0)
 
 
 @mark_known_issue("no reader gets a notice of the restore")
