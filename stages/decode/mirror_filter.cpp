@@ -10,7 +10,9 @@
 namespace eagerpipe {
 namespace {
 
-constexpr size_t kMaxEntryCount = 4096;
+constexpr size_t kMaxEventCount = 4096;
+/// For the mirrored lookups and the queries over TCP together.
+constexpr size_t kMaxOriginCount = 2 * kMaxEventCount;
 constexpr uint32_t kMaxTcpDelayMs = 10'000;
 /// A later datagram can be a retransmission that took another route.
 constexpr uint32_t kMaxUdpDelayMs = 1000;
@@ -47,11 +49,13 @@ bool are_copies(const Entry& left, const Entry& right, uint32_t max_delay_ms) {
              max_delay_ms * uint64_t{1'000'000};
 }
 
-/// An entry lasts a second longer than `max_delay_ms`, because the table's time is not the event's.
+/// An entry lasts a second longer than `max_delay_ms`, because the table's time is not the event's. A full table treats
+/// it as `age_ms` older than it is, but does not evict it in this call.
 template <class Value>
-void add_entry(ExpiringTable<Value>& table, uint64_t key, const Value& value, uint32_t time_ms, uint32_t max_delay_ms) {
-  table.find_or_insert(key, time_ms, 0) = {time_ms, max_delay_ms + 1000, value};
-  table.enforce_limits(time_ms, kMaxEntryCount);
+void add_entry(ExpiringTable<Value>& table, uint64_t key, const Value& value, uint32_t time_ms, uint32_t max_delay_ms,
+               size_t max_count = kMaxEventCount, uint32_t age_ms = 0) {
+  table.enforce_limits(time_ms, max_count - 1);
+  table.find_or_insert(key, time_ms, 0) = {time_ms - age_ms, age_ms + max_delay_ms + 1000, value};
 }
 
 }  // namespace
@@ -72,7 +76,9 @@ bool MirrorFilter::filter_tcp_event(EventRecord& event, ByteView fields, ByteVie
   }
   track_lookup(event, message, std::nullopt);
   if (get_lookup_direction(event, message) == kToServer) {
-    add_entry(state.origins, fingerprint, get_origin(event.identity), time_ms, kMaxTcpDelayMs);
+    // Most queries have no copy, so their entries must not evict those of the lookups that had one.
+    add_entry(state.origins, fingerprint, get_origin(event.identity), time_ms, kMaxTcpDelayMs, kMaxOriginCount,
+              kOriginLifetimeMs);
   }
   add_entry(state.tcp_events, fingerprint, entry, time_ms, kMaxTcpDelayMs);
   return false;
@@ -113,7 +119,8 @@ void MirrorFilter::track_lookup(EventRecord& event, ByteView message, std::optio
   const uint64_t lookup_key = XXH3_64bits_withSeed(message.data(), 2, flow.flow_id);
   const Origin* const origin = state_->origins.find(lookup_key, time_ms);
   if (direction == kToServer && (original || origin != nullptr)) {
-    add_entry(state_->origins, lookup_key, original.value_or(get_origin(flow)), time_ms, kOriginLifetimeMs);
+    add_entry(state_->origins, lookup_key, original.value_or(get_origin(flow)), time_ms, kOriginLifetimeMs,
+              kMaxOriginCount);
   } else if (direction == kToClient && origin != nullptr) {
     flow.flow_id = origin->flow_id;
     flow.vlan_ids = origin->vlan_ids;

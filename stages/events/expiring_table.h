@@ -63,7 +63,7 @@ class ExpiringTable {
     const size_t target_size = max_size / 4 * 3;
     const size_t evicted_count = is_full && entries_.size() > target_size ? entries_.size() - target_size : 0;
     if (evicted_count > 0) {
-      evict_oldest(evicted_count);
+      evict_oldest(evicted_count, now_s);
     } else if (entries_.size() < entries_.capacity() / 4 + 1) {
       entries_.rehash(0);
     }
@@ -114,16 +114,19 @@ class ExpiringTable {
   static constexpr uint32_t kMinJumpS = 2 * kSweepIntervalS;
   static constexpr size_t kMaxSweptEntriesPerCall = 64;
 
-  void evict_oldest(size_t count) {
-    std::vector<std::pair<uint32_t, uint64_t>> ages;
+  void evict_oldest(size_t count, uint32_t now_s) {
+    // The difference keeps the order across the wraparound.
+    const auto get_rank = [&](uint64_t key, const Entry& entry) {
+      return std::pair(static_cast<int32_t>(entry.start_s - now_s), key);
+    };
+    std::vector<std::pair<int32_t, uint64_t>> ages;
     ages.reserve(entries_.size());
     for (const auto& [key, entry] : entries_) {
-      ages.emplace_back(entry.start_s, key);
+      ages.push_back(get_rank(key, entry));
     }
     const auto newest_evicted = ages.begin() + static_cast<ptrdiff_t>(count - 1);
     std::ranges::nth_element(ages, newest_evicted);
-    absl::erase_if(entries_,
-                   [&](const auto& pair) { return std::pair(pair.second.start_s, pair.first) <= *newest_evicted; });
+    absl::erase_if(entries_, [&](const auto& pair) { return get_rank(pair.first, pair.second) <= *newest_evicted; });
   }
 
   absl::flat_hash_map<uint64_t, Entry> entries_;

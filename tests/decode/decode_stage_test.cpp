@@ -221,14 +221,19 @@ TEST(DecodeStage, ManyDatagramsMakeNoMirroredEventRepeat) {
   EXPECT_EQ(select_events(events, "dns").size(), kQueryCount);
 }
 
+/// Returns the flows of a DNS client's VLAN and of its server's.
+std::array<uint32_t, 2> start_mirrored_flows(RecordScript& script, uint8_t protocol) {
+  FlowIdentity identity = make_identity(protocol, 53);
+  identity.vlan_ids[0] = 10;
+  const uint32_t client_flow = script.start_flow(identity);
+  identity.vlan_ids[0] = 20;
+  return {client_flow, script.start_flow(identity)};
+}
+
 TEST(DecodeStage, MirroredAnswerHasTheFlowOfItsQuery) {
   for (const uint8_t protocol : {kUdp, kTcp}) {
     RecordScript script;
-    FlowIdentity identity = make_identity(protocol, 53);
-    identity.vlan_ids[0] = 10;
-    const uint32_t client_flow = script.start_flow(identity);
-    identity.vlan_ids[0] = 20;
-    const uint32_t server_flow = script.start_flow(identity);
+    const auto [client_flow, server_flow] = start_mirrored_flows(script, protocol);
     const auto frame_message = [&](const std::string& message) {
       return protocol == kTcp ? encode_vector(message, 2) : message;
     };
@@ -243,6 +248,42 @@ TEST(DecodeStage, MirroredAnswerHasTheFlowOfItsQuery) {
     EXPECT_EQ(collect_values(events, "dns", "/vlan/0"), "[10, 10, 10, 10]"_json) << int{protocol};
     EXPECT_EQ(collect_values(events, "dns", "/flow_id"), "[1000, 1000, 1000, 1000]"_json) << int{protocol};
   }
+}
+
+TEST(DecodeStage, ManyQueriesOverTcpMoveNoMirroredAnswerToAnotherFlow) {
+  constexpr size_t kQueryCount = 9000;
+  RecordScript script;
+  const auto [client_flow, server_flow] = start_mirrored_flows(script, kUdp);
+  script.add_payload(client_flow, kToServer, make_dns_query("a.test"));
+  script.add_payload(server_flow, kToServer, make_dns_query("a.test"));
+  script.advance_time(2);
+  const uint32_t tcp_flow = script.start_flow(make_identity(kTcp, 53));
+  for (size_t index = 0; index < kQueryCount; ++index) {
+    script.add_payload(tcp_flow, kToServer, encode_vector(make_dns_query("b.test"), 2));
+  }
+  script.add_payload(server_flow, kToClient, make_dns_answer("a.test", {}));
+  script.add_payload(client_flow, kToClient, make_dns_answer("a.test", {}));
+  const auto flow_ids = collect_values(AnalysisPipeline().run(script), "dns", "/flow_id");
+  ASSERT_EQ(flow_ids.size(), kQueryCount + 2);
+  EXPECT_EQ(flow_ids.back(), flow_ids.front());
+}
+
+TEST(DecodeStage, ManyMirroredLookupsOverTcpKeepTheFlowsOfTheirQueries) {
+  constexpr size_t kLookupCount = 9000;
+  RecordScript script;
+  const auto [client_flow, server_flow] = start_mirrored_flows(script, kTcp);
+  for (size_t id = 1; id <= kLookupCount; ++id) {
+    const auto frame_message = [&](const std::string& message) {
+      return encode_vector(encode_integer(id, 2) + message.substr(2), 2);
+    };
+    script.add_payload(client_flow, kToServer, frame_message(make_dns_query("a.test")));
+    script.add_payload(server_flow, kToServer, frame_message(make_dns_query("a.test")));
+    script.add_payload(server_flow, kToClient, frame_message(make_dns_answer("a.test", {})));
+    script.add_payload(client_flow, kToClient, frame_message(make_dns_answer("a.test", {})));
+  }
+  const auto vlan_ids = collect_values(AnalysisPipeline().run(script), "dns", "/vlan/0");
+  EXPECT_EQ(vlan_ids.size(), 2 * kLookupCount);
+  EXPECT_EQ(std::count(vlan_ids.begin(), vlan_ids.end(), 20), 0);
 }
 
 // `reassembly` releases the segments that have waited on reused ports with their own times.

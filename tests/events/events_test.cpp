@@ -109,5 +109,15 @@ TEST(ExpiringTable, EvictsTheOldestEntries) {
   EXPECT_NE(table.find(1000 - 26, 100), nullptr);
 }
 
+TEST(ExpiringTable, EvictsTheOldestEntriesAcrossTheWraparound) {
+  ExpiringTable<uint32_t> table;
+  for (uint32_t key = 0; key <= 100; ++key) {
+    table.find_or_insert(key, key - 50, 1000);
+  }
+  ASSERT_EQ(table.enforce_limits(50, 100), 26U);
+  EXPECT_EQ(table.find(25, 50), nullptr);
+  EXPECT_NE(table.find(26, 50), nullptr);
+}
+
 }  // namespace
 }  // namespace eagerpipe
