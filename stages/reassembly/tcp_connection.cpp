@@ -237,7 +237,10 @@ SegmentClass classify_segment(const Flow& flow, Direction direction, const Decod
     if (refuses_another_syn) {
       return kNewConnection;
     }
-    const bool is_foreign = is_refusal(packet) && (tcp.is_started == 0 || get_deviation(flow, direction, 0) > 0) &&
+    // A client can abort its connection with a RST of that form.
+    const bool has_sent_syn = direction == kToServer && has_sent_flag(flow, direction, kSyn);
+    const bool is_foreign = is_refusal(packet) && !has_sent_syn &&
+                            (tcp.is_started == 0 || get_deviation(flow, direction, 0) > 0) &&
                             is_out_of_range(flow, get_opposite(direction), packet.acknowledgment_number);
     return is_foreign ? kCandidate : kCurrentConnection;
   }

@@ -50,6 +50,28 @@ TEST(KnownIssue, LostSynAfterAnUnseenResetStartsANewFlow) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(payload, "ask"), "payload");
 }
 
+// Until the SYN-ACK comes, the capture equals that of one connection with a loss after its SYN.
+TEST(KnownIssue, LostSynAfterAnUnansweredSynStartsANewFlow) {
+  Connection attempt;
+  attempt.frames.resize(1);
+  const auto frames = join_connections(attempt, Connection(6000, 14'000).exchange_messages(), 1);
+  const std::vector<std::string> expected{"||0", "ask|reply|0"};
+  EXPECT_EQ(describe_flows(reassemble_frames(frames)), expected);
+  const auto descriptions = describe_flows(reassemble_frames(delay_direction(frames, kToClient, 1)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(descriptions, expected), "<5000>ask");
+}
+
+// Until the SYN comes, the capture equals that of a client that aborts its connection.
+TEST(KnownIssue, RefusalBeforeTheFormerServersSynIsOfItsFlow) {
+  std::vector<std::string> frames = Connection().exchange_messages().close_connection().frames;
+  frames.push_back(make_tcp_frame(kToClient, kSyn, 0x40000000));
+  frames.push_back(make_tcp_frame(kToServer, kRst | kAck, 0, "", 0x40000001));
+  const std::vector<uint64_t> expected{9, 2};
+  EXPECT_EQ(list_packet_counts(frames), expected);
+  const auto packet_counts = list_packet_counts(delay_direction(frames, kToClient, 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_counts, expected), "{ 10, 1 }");
+}
+
 TEST(KnownIssue, AlignedCutWithoutAPauseCostsNoPacketOfTheNextFile) {
   PcapBuilder next;
   const std::string next_start = next.add(make_udp_frame("a", 41000)).bytes;

@@ -78,6 +78,23 @@ TEST(PortReuse, ConnectionWithoutItsHandshakeIsANewFlowAfterAReset) {
   EXPECT_THAT(describe_flows(reassemble_frames(frames)), ElementsAre("ask|reply|0", "ask|reply|0"));
 }
 
+TEST(PortReuse, ResetFromTheSenderOfTheSynIsNoRefusal) {
+  const std::string reset = make_tcp_frame(kToServer, kRst | kAck, 0, "", 0x40000000);
+  for (const size_t frame_count : {2, 3, 6}) {
+    std::vector<std::string> frames = Connection().exchange_messages().frames;
+    frames.resize(frame_count);
+    frames.push_back(reset);
+    EXPECT_THAT(list_packet_counts(frames), ElementsAre(frames.size()));
+  }
+}
+
+TEST(PortReuse, LossAfterTheSynStartsNoFlow) {
+  const std::vector<std::string> frames{make_tcp_frame(kToServer, kSyn, 1000),
+                                        make_tcp_frame(kToServer, kAck, 6001, "x", 9001),
+                                        make_tcp_frame(kToServer, kAck, 6002, "y", 9001)};
+  EXPECT_THAT(describe_flows(reassemble_frames(frames)), ElementsAre("<5000>xy||5000"));
+}
+
 TEST(PortReuse, LossBesideAResetStartsNoFlow) {
   Connection connection = Connection().exchange_messages().exchange_messages();
   const std::string reset = make_tcp_frame(kToClient, kRst, connection.next_numbers[kToClient]);
