@@ -75,11 +75,18 @@ struct FlowDescription {
   /// With kIsProtocolUnconfirmed, the direction of `reassembly` whose text has given the protocol.
   uint8_t detected_direction : 1 = 0;
   /// A message that only one role sends has been seen.
-  uint8_t has_known_roles : 6 = 0;
+  uint8_t has_known_roles : 5 = 0;
+  /// For UDP, the direction of `reassembly` that has had the first payload.
+  uint8_t first_direction : 1 = 0;
 
   /// Converts a direction of `reassembly` to the analyzer's, or back.
   Direction convert_direction(Direction direction) const {
     return static_cast<Direction>(direction ^ (flags & kIsReversed));
+  }
+
+  /// Converts a direction of `reassembly` to that of `identity`.
+  Direction convert_to_identity(Direction direction) const {
+    return static_cast<Direction>(direction ^ ((flags & kIsIdentitySwapped) != 0 ? 1 : 0));
   }
 
   /// `direction` is that of `reassembly`.
@@ -166,12 +173,15 @@ struct AnalyzerContext {
     if (is_message_reversed) {
       swap_endpoints(record.identity);
     }
+    const bool starts_at_server =
+        (flow.convert_to_identity(static_cast<Direction>(flow.first_direction)) == kToClient) != is_message_reversed;
     // A host on several networks sends its multicast messages to each.
     const bool is_copy =
         flow.identity.protocol == kTcp
             ? mirror_filter.filter_tcp_event(record, fields, message, flow.first_sequence_number, flow.event_count,
                                              stream_time_ns)
-            : !flow.has_group_address() && mirror_filter.filter_udp_event(record, fields, message, stream_time_ns);
+            : !flow.has_group_address() &&
+                  mirror_filter.filter_udp_event(record, fields, message, starts_at_server, stream_time_ns);
     if (!is_copy) {
       write_record(output, record, fields);
     }

@@ -45,6 +45,9 @@ void FlowDecoder::process_payload(Direction direction, ByteView payload, bool ha
   const uint8_t payload_flag = FlowDescription::kHasPayload << direction;
   const bool is_first = (std::exchange(description_.flags, description_.flags | payload_flag) & payload_flag) == 0;
   const bool is_tcp = description_.identity.protocol == kTcp;
+  if (is_first && !is_tcp && !description_.is_two_way()) {
+    description_.first_direction = direction;
+  }
   if (!description_.has_payload(kToServer)) {
     description_.flags &= ~FlowDescription::kStartsAfterPause;
   }
@@ -457,10 +460,8 @@ void FlowDecoder::switch_analyzer(Direction direction, ByteView payload, bool is
 void FlowDecoder::analyze(Direction direction, ByteView payload, AnalyzerContext& context) {
   if (description_.phase == Phase::kDnsDatagrams) {
     // Two hosts that query each other from port 53 have one flow.
-    const int identity_direction =
-        direction ^ ((description_.flags & FlowDescription::kIsIdentitySwapped) != 0 ? 1 : 0);
     context.is_message_reversed = payload.size() >= kDnsHeaderBytes &&
-                                  get_dns_direction(payload) != identity_direction &&
+                                  get_dns_direction(payload) != description_.convert_to_identity(direction) &&
                                   !description_.has_group_address() && starts_as_dns_message(payload);
     decode_dns_message(payload, context);
     return;

@@ -20,6 +20,8 @@ constexpr uint32_t kMaxUdpDelayMs = 1000;
 constexpr uint32_t kOriginLifetimeMs = 30'000;
 /// `reassembly` can delay a payload by half as long. A larger step back is one of the capture's clock.
 constexpr uint64_t kMaxPayloadDelayNs = 120'000'000'000;
+/// Of Entry::network. No VLAN identifier has it.
+constexpr uint64_t kServerStartBit = 1U << 15;
 
 /// `message_id` is equal only for the copies of one message.
 uint64_t compute_fingerprint(const FlowIdentity& flow, ByteView fields, uint64_t message_id) {
@@ -84,7 +86,8 @@ bool MirrorFilter::filter_tcp_event(EventRecord& event, ByteView fields, ByteVie
   return false;
 }
 
-bool MirrorFilter::filter_udp_event(EventRecord& event, ByteView fields, ByteView datagram, int64_t stream_time_ns) {
+bool MirrorFilter::filter_udp_event(EventRecord& event, ByteView fields, ByteView datagram, bool starts_at_server,
+                                    int64_t stream_time_ns) {
   // A DNS identifier or the random bytes of a ClientHello make a datagram unique. Two networks can each have an equal
   // DNS message with the identifier 0.
   if (datagram.size() < 2 || (datagram[0] | datagram[1]) == 0) {
@@ -94,7 +97,9 @@ bool MirrorFilter::filter_udp_event(EventRecord& event, ByteView fields, ByteVie
   const uint32_t time_ms = state.get_time_ms();
   const FlowIdentity& flow = event.identity;
   const uint64_t fingerprint = compute_fingerprint(flow, fields, XXH3_64bits(datagram.data(), datagram.size()));
-  const Entry entry{get_network(flow), static_cast<uint64_t>(event.time_ns)};
+  // A flow has the identifiers of its first datagram only. Two that start at opposite ends of one network each have
+  // their replies from another one.
+  const Entry entry{get_network(flow) ^ (starts_at_server ? kServerStartBit : 0), static_cast<uint64_t>(event.time_ns)};
   const UdpEntry* const other = state.udp_events.find(fingerprint, time_ms);
   if (other != nullptr && are_copies(other->entry, entry, kMaxUdpDelayMs)) {
     track_lookup(event, datagram, other->origin);

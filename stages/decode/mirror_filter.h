@@ -19,8 +19,10 @@ class MirrorFilter {
   bool filter_tcp_event(EventRecord& event, ByteView fields, ByteView message, uint32_t first_sequence_number,
                         uint32_t event_index, int64_t stream_time_ns);
 
-  /// Returns whether such a flow just had this event for the same `datagram`.
-  bool filter_udp_event(EventRecord& event, ByteView fields, ByteView datagram, int64_t stream_time_ns);
+  /// Returns whether such a flow just had this event for the same `datagram`. `starts_at_server` is set if the event's
+  /// server has sent the flow's first datagram.
+  bool filter_udp_event(EventRecord& event, ByteView fields, ByteView datagram, bool starts_at_server,
+                        int64_t stream_time_ns);
 
   size_t get_state_bytes() const;
   void save_state(ByteWriter& writer) const;

@@ -146,6 +146,47 @@ TEST(Pipeline, ReportsRequestOfMirroredConnectionOnce) {
   }
 }
 
+/// The DNS message of the lookup `id` between two fixed ports, in the VLAN `vlan_id`.
+std::string make_lookup_frame(Direction direction, uint16_t id, uint16_t vlan_id, uint16_t client_port) {
+  const bool is_query = direction == kToServer;
+  const std::string message = encode16(id) + encode16(is_query ? 0x0100 : 0x8180) + encode16(1) + make_zeros(6) +
+                              "\4name\4test" + make_zeros(1) + encode16(1) + encode16(1);
+  return make_ethernet(0x8100) + encode16(vlan_id) + encode16(0x0800) +
+         (is_query ? make_ipv4(kUdp, make_udp(client_port, 53, message))
+                   : make_ipv4(kUdp, make_udp(53, client_port, message), {2, 1}));
+}
+
+/// Adds the lookups from `first_id` to `last_id` as a router between the VLANs 10 and 20 forwards them. Each query
+/// enters the router before the previous answer, and leaves it after that answer.
+void add_overlapping_lookups(PcapBuilder& pcap, uint16_t first_id, uint16_t last_id, uint16_t client_port) {
+  for (uint16_t id = first_id; id <= last_id; ++id) {
+    pcap.add(make_lookup_frame(kToServer, id + 1, 10, client_port));
+    pcap.add(make_lookup_frame(kToClient, id, 20, client_port)).add(make_lookup_frame(kToClient, id, 10, client_port));
+    pcap.add(make_lookup_frame(kToServer, id + 1, 20, client_port));
+  }
+}
+
+// Each flow then has one direction of each VLAN, and the first packets of both are in the VLAN 10.
+TEST(Pipeline, MirrorWhoseFirstPacketsAreOfTwoLookupsRepeatsNoEvent) {
+  for (const uint16_t client_port : {40000, 53}) {
+    PcapBuilder pcap;
+    add_overlapping_lookups(pcap, 1, 10, client_port);
+    const Events events = parse_events(run_pipeline(make_chunks(pcap.bytes)));
+    EXPECT_EQ(count_events(events, "flow"), 2) << client_port;
+    EXPECT_EQ(count_events(events, "dns"), 20) << client_port;
+  }
+}
+
+TEST(Pipeline, MirrorRepeatsNoEventAfterAClockStep) {
+  for (const int64_t step_s : {-3600, -100, -5, 5, 30, 100, 3600}) {
+    PcapBuilder pcap;
+    pcap.add(make_lookup_frame(kToServer, 1, 10, 40000)).add(make_lookup_frame(kToServer, 1, 20, 40000));
+    add_overlapping_lookups(pcap, 1, 10, 40000);
+    add_overlapping_lookups(pcap.advance(step_s), 11, 3000, 40000);
+    EXPECT_EQ(count_events(parse_events(run_pipeline(make_chunks(pcap.bytes))), "dns"), 6001) << step_s;
+  }
+}
+
 TEST(Pipeline, NamesUnknownStageType) {
   EXPECT_THAT([] { create_stage({.type = "dekode"}); },
               ::testing::ThrowsMessage<std::invalid_argument>(::testing::HasSubstr("dekode")));
