@@ -58,6 +58,10 @@ struct InputChunk {
   bool has_offset(uint64_t offset) const { return offset >= start.offset && offset - start.offset <= bytes.size(); }
   /// Needs has_offset(offset).
   uint64_t compute_checksum_at(uint64_t offset) const;
+  /// Whether this input has the same bytes as another before that one's `position`, which must be in this chunk.
+  bool has_position(const InputPosition& position) const {
+    return has_offset(position.offset) && compute_checksum_at(position.offset) == position.checksum;
+  }
   /// The offset after the input's first packet; 0 unless this chunk has that.
   uint64_t find_first_packet_end() const;
 };

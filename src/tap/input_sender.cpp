@@ -214,9 +214,10 @@ void InputSender::start_verification(const StreamOpened& opened) {
   }
   verifier_ = create_verifier(opened);
   if (const std::string loss = find_loss_of_released_input(opened); !loss.empty()) {
-    options_.report_failure(
-        {ExitCode::kUnavailable,
-         describe(fmt::format("{}, which this tap has released and does not send again; {}", loss, kLostDataAdvice))});
+    const Error failure(
+        ExitCode::kUnavailable,
+        describe(fmt::format("{}, which this tap has released and does not send again; {}", loss, kLostDataAdvice)));
+    options_.defer_loss ? options_.defer_loss(describe(loss), failure) : options_.report_failure(failure);
   } else if (!opened.generations.empty() && opened.generations.back().has_lost_data) {
     Reporter::print_notice(describe(
         fmt::format("generation {} lost data; input after its first {} bytes is sent again where this tap still has it",
@@ -471,6 +472,7 @@ bool InputSender::skip_accepted_bytes(InputChunk& chunk) const {
 void InputSender::inspect_chunk(const InputChunk& chunk) {
   hint_.extend(chunk);
   options_.uncompared_inputs.remove_prefixes(chunk);
+  options_.handle_read(chunk);
 }
 
 void InputSender::save_hint() {

@@ -90,6 +90,10 @@ class InputSender final : private TapStreamHandler {
     UncomparedInputs& uncompared_inputs;
     /// The sender continues after it.
     std::function<void(const Error& failure)> report_failure;
+    /// If set, it replaces report_failure for a loss of what the source has released. `loss` names the generation.
+    std::function<void(const std::string& loss, const Error& failure)> defer_loss;
+    /// Follows each read of the source.
+    std::function<void(const InputChunk& chunk)> handle_read;
     /// Called once; `failure` is set with kFailed and kInterrupted. It must not destroy the sender.
     std::function<void(Outcome outcome, const std::optional<Error>& failure)> handle_end;
   };

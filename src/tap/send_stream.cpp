@@ -100,7 +100,7 @@ void SendStream::start_next_sender(SendSession& session) {
   if (dry_run_ != nullptr) {
     continue_dry_run(session);
   } else if (PendingSource* const source = store_.find_pending_source()) {
-    start_sender(session, source);
+    source->is_drained() ? check_pending_source(session, *source) : start_sender(session, source);
   } else if (!input_.live_input) {
     start_sender(session, nullptr);
   } else if (thread_ != nullptr && thread_->get_spool().is_drained()) {
@@ -115,11 +115,30 @@ void SendStream::start_next_sender(SendSession& session) {
 }
 
 void SendStream::check_ledger(SendSession& session) {
+  has_sent_input_ = true;
+  Spool& spool = thread_->get_spool();
+  sender_ = std::make_unique<InputSender>(session.client, session.scheduler, spool, create_check_options(spool));
+}
+
+void SendStream::check_pending_source(SendSession& session, PendingSource& spool) {
+  InputSender::Options options = create_check_options(spool);
+  options.defer_loss = [this, position = spool.get_released_position()](const std::string& loss, const Error& failure) {
+    Reporter::print_notice(loss + "; it stays lost unless this input repeats the previous tap's");
+    deferred_losses_.push_back({position, failure});
+  };
+  options.handle_end = [this](Outcome outcome, const std::optional<Error>& failure) {
+    sender_end_ = {outcome, failure, !failure};
+    context_.schedule(*this);
+  };
+  sender_ = std::make_unique<InputSender>(session.client, session.scheduler, spool, std::move(options));
+}
+
+InputSender::Options SendStream::create_check_options(const PendingSource& spool) {
   const std::string alternate_name = input_.has_default_name ? store_.load_alternate_name() : "";
   sender_name_ = alternate_name.empty() ? input_.stream_name : alternate_name;
-  InputSender::Options options = create_options(sender_name_, &thread_->get_spool());
-  options.only_compares = options.is_source_of_name = is_comparing_ = has_sent_input_ = true;
-  sender_ = std::make_unique<InputSender>(session.client, session.scheduler, thread_->get_spool(), std::move(options));
+  InputSender::Options options = create_options(sender_name_, &spool);
+  options.only_compares = options.is_source_of_name = is_comparing_ = true;
+  return options;
 }
 
 InputSender::Options SendStream::create_options(const std::string& name, const PendingSource* spool) {
@@ -131,6 +150,11 @@ InputSender::Options SendStream::create_options(const std::string& name, const P
           .hint_store = store_.get_hint_store(name, is_directory),
           .uncompared_inputs = store_.get_uncompared_inputs(),
           .report_failure = [this](const Error& error) { context_.reporter->report_failure(error); },
+          .handle_read =
+              [this](const InputChunk& chunk) {
+                std::erase_if(deferred_losses_,
+                              [&](const DeferredLoss& loss) { return chunk.has_position(loss.position); });
+              },
           .handle_end =
               [this](Outcome outcome, const std::optional<Error>& failure) {
                 sender_end_ = {outcome, failure};
@@ -180,7 +204,9 @@ void SendStream::continue_dry_run(SendSession& session) {
 
 void SendStream::handle_sender_end(const SenderEnd& sender_end, const ClusterMap& map, TimePoint now) {
   const std::string previous_interruption = std::exchange(interruption_, {});
-  if (sender_end.outcome == Outcome::kNameInUse) {
+  if (sender_end.is_pending_source_checked) {
+    store_.remove_pending_source();
+  } else if (sender_end.outcome == Outcome::kNameInUse) {
     if (!is_comparing_) {
       change_name();
     }
@@ -235,6 +261,9 @@ void SendStream::end(const std::optional<Error>& failure) {
   dry_run_.reset();
   if (failure) {
     context_.reporter->report_failure(*failure);
+  }
+  for (const DeferredLoss& loss : deferred_losses_) {
+    context_.reporter->report_failure(loss.failure);
   }
   // A directory's ledger counts these packets as sent, so no rerun would report them.
   const bool is_directory = input_.live_input && input_.live_input->is_directory();

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "capture/chunk_cutter.h"
 #include "client/cluster_connection.h"
@@ -81,6 +82,14 @@ class SendStream {
   struct SenderEnd {
     InputSender::Outcome outcome;
     std::optional<Error> failure;
+    /// check_pending_source has got its answer.
+    bool is_pending_source_checked = false;
+  };
+
+  /// The cluster has lost a part of what a killed tap had released before `position`.
+  struct DeferredLoss {
+    InputPosition position;
+    Error failure;
   };
 
   void start_input();
@@ -89,6 +98,10 @@ class SendStream {
   void start_sender(SendSession& session, PendingSource* spool);
   /// For a directory with nothing new: asks whether the cluster has lost what the ledger counts as sent.
   void check_ledger(SendSession& session);
+  /// Asks the same for the drained spool of a killed tap, and then deletes that.
+  void check_pending_source(SendSession& session, PendingSource& spool);
+  /// For a sender that only compares the released position of `spool`, which is drained.
+  InputSender::Options create_check_options(const PendingSource& spool);
   InputSender::Options create_options(const std::string& name, const PendingSource* spool);
   void continue_dry_run(SendSession& session);
   void handle_sender_end(const SenderEnd& end, const ClusterMap& map, TimePoint now);
@@ -109,6 +122,8 @@ class SendStream {
   uint32_t name_change_count_ = 0;
   /// Set once the source is compared with the name to which it is not sent.
   std::optional<PrefixVerifier::Match> earlier_match_;
+  /// Reported at the end, unless the input repeats the killed tap's; its sender then sends or reports the lost part.
+  std::vector<DeferredLoss> deferred_losses_;
   bool is_comparing_ = false;
   bool is_sending_file_ = false;
   bool has_opened_for_input_ = false;

@@ -319,15 +319,21 @@ PendingSource* SpoolStore::find_pending_source() {
                                              "have lost more packets than are counted as dropped",
                                              stream_name_)});
       }
+      needs_loss_check_ = spool->was_interrupted() && spool->has_acceptance() && spool->is_drained();
       pending_sources_.push_back(std::move(spool));
     }
-    if (!pending_sources_.front()->is_drained()) {
+    if (needs_loss_check_ || !pending_sources_.front()->is_drained()) {
       return pending_sources_.front().get();
     }
-    pending_sources_.front()->remove_files();
-    pending_sources_.pop_front();
+    remove_pending_source();
   }
   return nullptr;
+}
+
+void SpoolStore::remove_pending_source() {
+  pending_sources_.front()->remove_files();
+  pending_sources_.pop_front();
+  needs_loss_check_ = false;
 }
 
 std::string SpoolStore::load_alternate_name() const {

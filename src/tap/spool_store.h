@@ -56,7 +56,11 @@ class SpoolStore {
   bool is_cursor_migrated() const { return released_cursor_.has_value(); }
 
   /// After identify_cluster: the oldest source that an earlier process left and that is not drained; null if none.
+  /// A killed tap's spool that was drained from the start is returned too, until remove_pending_source is called,
+  /// because only its position shows whether the cluster has lost that tap's input.
   PendingSource* find_pending_source();
+  /// Deletes the drained source that find_pending_source has returned.
+  void remove_pending_source();
 
   /// The name under which this host's live input is sent, if another tap had the stream's own; otherwise empty.
   std::string load_alternate_name() const;
@@ -96,6 +100,8 @@ class SpoolStore {
   std::set<std::filesystem::path> pending_paths_;
   std::set<std::filesystem::path> adopted_paths_;
   std::deque<std::unique_ptr<PendingSource>> pending_sources_;
+  /// The first pending source stays although it is drained.
+  bool needs_loss_check_ = false;
   std::filesystem::path own_path_;
   bool is_own_path_assumed_ = false;
   std::optional<FileCursor> released_cursor_;

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from conftest import TIMEOUT_S, Cluster, ExitCode
+from conftest import TIMEOUT_S, Cluster
 from file_faults import wait_until_stopped
 from numbered_packets import (
     PCAP_HEADER,
@@ -35,7 +35,6 @@ from test_tap_incomplete_generations import (
     send_and_expire_directory,
 )
 from test_tap_recovery import start_tap, write_input
-from test_tap_spool import wait_until_released
 
 
 @pytest.fixture
@@ -170,18 +169,6 @@ def test_cycle_between_two_runs_whose_records_line_up_is_reported(cluster: Clust
     assert "at least 1 packets" in overwrite_an_unread_cycle(cluster, directory, b"").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty spool is deleted without a comparison")
-def test_loss_of_a_killed_pipe_is_reported_after_the_recovery(cluster: Cluster, tmp_path: Path) -> None:
-    tap = start_tap(cluster)
-    accept_without_results(cluster, lambda: write_input(tap, build_capture(["lost"])))
-    wait_until_released(tmp_path, 1)
-    tap.kill()
-    tap.wait()
-    recover_from_loss_of_ingress(cluster)
-    result = cluster.run("send", "-", input=build_capture(["next"]), text=False, check=False)
-    assert result.returncode == ExitCode.UNAVAILABLE
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="filling so few zeros looks like an overwrite")
 def test_pauses_within_a_packet_beyond_the_preallocation_count_no_drop(cluster: Cluster, directory: Path) -> None:
     path, names = directory / "capture", make_names("query", 10)
@@ -212,4 +199,6 @@ def test_aborted_pipe_is_no_loss_of_a_released_directory(cluster: Cluster, direc
     tap.kill()
     tap.wait()
     cluster.run("stream", "abort", directory.name)
+    # This run reports the loss of the pipe, and deletes its spool.
+    cluster.run("send", directory, check=False)
     assert cluster.run("send", directory, check=False).returncode == 0

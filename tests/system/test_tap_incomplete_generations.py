@@ -67,6 +67,10 @@ def lose_ingress(cluster: Cluster) -> None:
 
 def recover_from_loss_of_ingress(cluster: Cluster) -> None:
     lose_ingress(cluster)
+    recover_ingress(cluster)
+
+
+def recover_ingress(cluster: Cluster) -> None:
     wait_until(
         lambda: cluster.run("cluster", "recover", "--accept-data-loss", check=False).returncode == 0,
         "the partitions are recovered",
@@ -414,3 +418,55 @@ def test_python_continuation_of_an_aborted_pipe_is_no_loss(cluster: Cluster, tmp
     send_with_python(cluster, names[:200])
     assert [send_from_other_host(cluster, tmp_path, names)[0] for _ in range(2)] == [0, 0]
     assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+def send_through_pipe(cluster: Cluster, names: list[str], *options: object) -> tuple[int, str]:
+    result = cluster.run("send", *options, "-", input=build_capture(names), text=False, check=False)
+    return result.returncode, result.stderr.decode()
+
+
+def kill_pipe_with_unprocessed_input(cluster: Cluster, tmp_path: Path) -> list[str]:
+    """Leaves a spool without fragments. Returns the names of the input, of which only the first half has results."""
+    names = make_names("query", 200)
+    tap = start_tap(cluster)
+    write_input(tap, build_capture(names[:100]))
+    wait_for_query(cluster, names[99])
+    accept_without_results(cluster, lambda: write_until_released(tap, tmp_path, build_records(names[100:]), 200))
+    tap.kill()
+    tap.wait()
+    return names
+
+
+@pytest.mark.parametrize("is_recovery", [False, True])
+def test_loss_of_a_killed_pipe_is_reported_once(cluster: Cluster, tmp_path: Path, is_recovery: bool) -> None:
+    names = kill_pipe_with_unprocessed_input(cluster, tmp_path)
+    if is_recovery:
+        lose_ingress(cluster)
+        # A run that gets no answer must keep the spool.
+        assert send_through_pipe(cluster, [], "--timeout-s", 1)[0] == ExitCode.UNAVAILABLE
+        recover_ingress(cluster)
+    else:
+        cluster.run("stream", "abort", "stdin")
+        cluster.up()
+    exit_code, stderr = send_through_pipe(cluster, ["next"])
+    assert (exit_code, "has lost accepted data" in stderr) == (ExitCode.UNAVAILABLE, True)
+    assert send_through_pipe(cluster, ["last"])[0] == 0
+    assert read_delivery(cluster).counts == dict.fromkeys([*names[:100], "next", "last"], 1)
+
+
+@pytest.mark.parametrize("is_file", [False, True])
+def test_rerun_that_delivers_the_loss_of_a_killed_pipe_succeeds(cluster: Cluster, tmp_path: Path, is_file: bool) -> None:
+    names = [*kill_pipe_with_unprocessed_input(cluster, tmp_path), "rest"]
+    cluster.run("stream", "abort", "stdin")
+    cluster.up()
+    (tmp_path / "stdin").write_bytes(build_capture(names))
+    cluster.run("send", tmp_path / "stdin" if is_file else "-", input=build_capture(names), text=False)
+    check_delivery(cluster, names, error_count=1)
+
+
+def test_killed_pipe_whose_input_is_intact_is_no_loss(cluster: Cluster, tmp_path: Path) -> None:
+    names = kill_pipe_with_unprocessed_input(cluster, tmp_path)
+    cluster.up()
+    assert send_through_pipe(cluster, ["next"])[0] == 0
+    check_delivery(cluster, [*names, "next"])
+    assert not any((tmp_path / "state").rglob("progress"))
