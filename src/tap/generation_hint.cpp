@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <xxhash.h>
 
 #include "base/file_descriptor.h"
 #include "client/stream_checksum.h"
+#include "tap/reporter.h"
 
 namespace eagerpipe {
 namespace {
@@ -25,11 +27,12 @@ Bytes read_small_file(const fs::path& path) {
   return bytes;
 }
 
-void write_small_file(const fs::path& path, ByteView bytes) {
+/// Returns whether all of `bytes` are written.
+bool write_small_file(const fs::path& path, ByteView bytes) {
   std::error_code ignored;
   fs::create_directories(path.parent_path(), ignored);
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  std::ignore = ::write(file.get(), bytes.data(), bytes.size());
+  return ::write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes);
 }
 
 uint64_t hash_text(const std::string& text) {
@@ -53,10 +56,12 @@ void GenerationHint::extend(const InputChunk& chunk) {
   }
 }
 
-GenerationHintStore::GenerationHintStore(fs::path stream_directory, const std::string& label, bool is_directory)
+GenerationHintStore::GenerationHintStore(fs::path stream_directory, const std::string& label, bool is_directory,
+                                         UnsavedGenerations& unsaved_generations)
     : stream_directory_(std::move(stream_directory)),
       stream_hash_(hash_text(stream_directory_.filename().string() + label)),
-      is_directory_(is_directory) {}
+      is_directory_(is_directory),
+      unsaved_generations_(unsaved_generations) {}
 
 fs::path GenerationHintStore::get_path(uint32_t generation, bool is_live) const {
   const uint64_t id = stream_hash_ + generation;
@@ -96,6 +101,9 @@ fs::path GenerationHintStore::get_last_generation_path() const {
 }
 
 std::optional<LastGeneration> GenerationHintStore::load_last_generation() const {
+  if (const auto entry = unsaved_generations_.find(get_last_generation_path()); entry != unsaved_generations_.end()) {
+    return entry->second;
+  }
   try {
     return decode<LastGeneration>(read_small_file(get_last_generation_path()));
   } catch (const FormatError&) {  // There is none, or a crash has cut its write short.
@@ -104,7 +112,13 @@ std::optional<LastGeneration> GenerationHintStore::load_last_generation() const 
 }
 
 void GenerationHintStore::save_last_generation(const LastGeneration& last) const {
-  write_small_file(get_last_generation_path(), encode(last));
+  const fs::path path = get_last_generation_path();
+  if (write_small_file(path, encode(last))) {
+    unsaved_generations_.erase(path);
+  } else if (unsaved_generations_.insert_or_assign(path, last).second) {
+    Reporter::print_notice(fmt::format(
+        "cannot write {}; until that succeeds, a later run may not report a loss of accepted data", path.string()));
+  }
 }
 
 }  // namespace eagerpipe

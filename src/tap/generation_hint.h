@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -51,11 +52,17 @@ struct LastGeneration {
 };
 
 /// The hints of one stream name in one cluster. PrefixVerifier validates each, so failures are ignored.
+/// A LastGeneration that cannot be written stays in memory, because it is the evidence of a loss.
 class GenerationHintStore {
  public:
+  /// By the path of the file that lacks each.
+  using UnsavedGenerations = std::map<std::filesystem::path, LastGeneration>;
+
   /// `stream_directory` is that of the name's spools, in their root. `label` names the cluster and the stream. A
   /// directory's spool and the others have positions in different inputs, so each kind has its own LastGeneration.
-  GenerationHintStore(std::filesystem::path stream_directory, const std::string& label, bool is_directory);
+  /// `unsaved_generations` must outlive the store.
+  GenerationHintStore(std::filesystem::path stream_directory, const std::string& label, bool is_directory,
+                      UnsavedGenerations& unsaved_generations);
 
   std::vector<GenerationHint> load_hints(uint32_t generation) const;
   void save_hint(uint32_t generation, const GenerationHint& hint, bool is_live) const;
@@ -69,6 +76,7 @@ class GenerationHintStore {
   std::filesystem::path stream_directory_;
   uint64_t stream_hash_;
   bool is_directory_;
+  UnsavedGenerations& unsaved_generations_;
 };
 
 }  // namespace eagerpipe

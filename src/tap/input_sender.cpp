@@ -191,7 +191,11 @@ std::string InputSender::find_loss_of_released_input(const StreamOpened& opened)
     return describe_loss(generation);
   }
   if (!last) {
-    return {};
+    const bool is_name_empty = std::ranges::all_of(
+        opened.generations, [](const GenerationState& state) { return state.position.byte_count == 0; });
+    return options_.has_acceptance && is_name_empty
+               ? "an earlier generation has lost accepted data (unless it has expired with all its results)"
+               : "";
   }
   if (is_rolled_back(opened, *last)) {
     return describe_loss(last->accepted_generation);

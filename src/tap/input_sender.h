@@ -81,6 +81,8 @@ class InputSender final : private TapStreamHandler {
     bool only_compares = false;
     /// What the source has released went to this name.
     bool is_source_of_name = false;
+    /// PendingSource::has_acceptance, and this host has no other name. So a tap has tried to save its LastGeneration.
+    bool has_acceptance = false;
     /// Needs `only_compares`. The source may be discarded, and kSent means that get_dry_run_result is valid.
     bool is_dry_run = false;
     std::optional<DryRunResult> dry_run_result;

@@ -147,6 +147,7 @@ InputSender::Options SendStream::create_options(const std::string& name, const P
           .max_bytes_per_s = context_.settings.max_bytes_per_s,
           .is_live = spool != nullptr,
           .is_directory = is_directory,
+          .has_acceptance = spool != nullptr && spool->has_acceptance() && store_.load_alternate_name().empty(),
           .hint_store = store_.get_hint_store(name, is_directory),
           .uncompared_inputs = store_.get_uncompared_inputs(),
           .report_failure = [this](const Error& error) { context_.reporter->report_failure(error); },

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from conftest import TIMEOUT_S, Cluster
+from conftest import TIMEOUT_S, Cluster, ExitCode
 from file_faults import wait_until_stopped
 from numbered_packets import (
     PCAP_HEADER,
@@ -31,6 +31,7 @@ from test_tap_directory import (
 from test_tap_identity import write_capture
 from test_tap_incomplete_generations import (
     accept_without_results,
+    block_hint_files,
     recover_from_loss_of_ingress,
     send_and_expire_directory,
 )
@@ -202,3 +203,15 @@ def test_aborted_pipe_is_no_loss_of_a_released_directory(cluster: Cluster, direc
     # This run reports the loss of the pipe, and deletes its spool.
     cluster.run("send", directory, check=False)
     assert cluster.run("send", directory, check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a ledger of version 0.2.0 has no last generation either")
+def test_loss_of_a_directory_without_its_last_generation(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
+    names = write_capture(directory, 0)
+    cluster.run("send", directory)
+    wait_for_query(cluster, names[-1])
+    block_hint_files(tmp_path)
+    write_capture(directory, 1)
+    accept_without_results(cluster, lambda: cluster.run("send", directory))
+    recover_from_loss_of_ingress(cluster)
+    assert cluster.run("send", directory, check=False).returncode == ExitCode.UNAVAILABLE

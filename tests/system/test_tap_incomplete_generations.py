@@ -2,6 +2,7 @@
 
 import io
 import json
+import shutil
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -470,3 +471,40 @@ def test_killed_pipe_whose_input_is_intact_is_no_loss(cluster: Cluster, tmp_path
     assert send_through_pipe(cluster, ["next"])[0] == 0
     check_delivery(cluster, [*names, "next"])
     assert not any((tmp_path / "state").rglob("progress"))
+
+
+def block_hint_files(tmp_path: Path) -> None:
+    """Permissions do not stop root, so a regular file replaces the directory of the hints."""
+    hint_directory = next((tmp_path / "state").rglob("progress")).parents[1] / "hints-v1"
+    shutil.rmtree(hint_directory, ignore_errors=True)
+    hint_directory.touch()
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_unwritable_last_generation_hides_no_loss_of_a_pipe(cluster: Cluster, tmp_path: Path, is_killed: bool) -> None:
+    tap = start_tap(cluster)
+    wait_until(lambda: "stdin" in cluster.run("stream", "list").stdout, "the stream is open")
+    block_hint_files(tmp_path)
+    accept_without_results(cluster, lambda: write_until_released(tap, tmp_path, build_capture(["lost"]), 1))
+    if is_killed:
+        tap.kill()
+        tap.wait()
+    recover_from_loss_of_ingress(cluster)
+    if is_killed:
+        assert send_through_pipe(cluster, ["next"])[0] == ExitCode.UNAVAILABLE
+    else:
+        write_input(tap, build_records(["next"]))
+        assert finish_tap(tap)[0] == ExitCode.UNAVAILABLE
+    assert send_through_pipe(cluster, ["last"])[0] == 0
+    check_delivery(cluster, ["next", "last"])
+
+
+def test_unwritable_last_generation_is_no_loss(cluster: Cluster, tmp_path: Path) -> None:
+    tap = start_tap(cluster)
+    wait_until(lambda: "stdin" in cluster.run("stream", "list").stdout, "the stream is open")
+    block_hint_files(tmp_path)
+    write_until_released(tap, tmp_path, build_capture(["first"]), 1)
+    tap.kill()
+    tap.wait()
+    assert send_through_pipe(cluster, ["next"])[0] == 0
+    check_delivery(cluster, ["first", "next"])
