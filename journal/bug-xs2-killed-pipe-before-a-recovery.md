@@ -15,5 +15,5 @@ killed one's checksum at that position: such a rerun sends the lost part, or rep
 
 **Limits.** A spool of 0.2.0 does not record an acceptance, and is deleted as before. A followed directory reports the loss only at its next file or its end.
 
-**Tests.** `test_loss_of_a_killed_pipe_is_reported_once` replaces the expected failure. `test_rerun_that_delivers_the_loss_of_a_killed_pipe_succeeds` and
+**Tests.** `test_loss_of_a_killed_pipe_is_reported_once` replaces the expected failure. `test_rerun_delivers_the_loss_of_a_killed_pipe` and
 `test_killed_pipe_whose_input_is_intact_is_no_loss` pass with and without the fix.

@@ -456,7 +456,7 @@ def test_loss_of_a_killed_pipe_is_reported_once(cluster: Cluster, tmp_path: Path
 
 
 @pytest.mark.parametrize("is_file", [False, True])
-def test_rerun_that_delivers_the_loss_of_a_killed_pipe_succeeds(cluster: Cluster, tmp_path: Path, is_file: bool) -> None:
+def test_rerun_delivers_the_loss_of_a_killed_pipe(cluster: Cluster, tmp_path: Path, is_file: bool) -> None:
     names = [*kill_pipe_with_unprocessed_input(cluster, tmp_path), "rest"]
     cluster.run("stream", "abort", "stdin")
     cluster.up()
