@@ -12,7 +12,7 @@ constexpr uint32_t kKeyStep = 1U << 16;
 constexpr size_t kWordBytes = 6;
 /// Per partition. With a range of ended origins for each, they take about half of the partition's keys.
 constexpr size_t kMaxPositionCount = 2048;
-/// Besides one per position. Callers store the whole map often, so it has fewer than a reader's memory.
+/// Besides count_extra_ranges. Callers store the whole map often, so it has fewer than a reader's memory.
 constexpr size_t kMaxEndedRangeCount = 16;
 
 struct StoredPosition : ReadPosition {
@@ -56,8 +56,8 @@ void store_progress(PartitionId partition, const PartitionProgress& progress, Cu
     }
   }
   positions = copy_last_elements(positions, kMaxPositionCount);
-  const StoredProgress stored{progress.skipped_ranges,
-                              copy_last_elements(progress.ended_origins, kMaxEndedRangeCount + positions.size()),
+  const size_t max_range_count = kMaxEndedRangeCount + count_extra_ranges(progress.ended_origins, positions.size());
+  const StoredProgress stored{progress.skipped_ranges, copy_last_elements(progress.ended_origins, max_range_count),
                               std::move(positions)};
   Bytes bytes = stored.is_empty() ? Bytes() : encode(stored.compute_checksum(progress.index), stored);
   const size_t byte_count = bytes.size();

@@ -36,8 +36,12 @@ struct EndedOriginRange {
 /// The last has changed last.
 using EndedOrigins = std::vector<EndedOriginRange>;
 
+/// How many ranges a reader keeps beyond its fixed limit. Each open stream can split a range, also one without a
+/// result, of which the reader has no position.
+size_t count_extra_ranges(const EndedOrigins& ranges, size_t open_position_count);
+
 /// Merges `range` with its neighbors, and drops the oldest ranges if there are too many. A dropped range can cause
-/// repeated results, but no omitted ones. Each position of an open stream can split a range, so it permits another.
+/// repeated results, but no omitted ones.
 void add_ended_origins(EndedOrigins& ranges, EndedOriginRange range, size_t open_position_count);
 
 }  // namespace eagerpipe

@@ -53,6 +53,32 @@ TEST(CursorMap, ResultFromBeforeManyConcurrentStreamsIsRecognized) {
   EXPECT_EQ(progress.ended_origins.size(), 1);
 }
 
+TEST(CursorMap, ResultFromBeforeManyIdleStreamsIsRecognized) {
+  PartitionProgress progress{.index = 77};
+  // The streams with even identifiers are open and have no result, so the reader has no position of them.
+  for (uint64_t stream_id = 1; stream_id < 2000; stream_id += 2) {
+    progress.add_result(make_header(stream_id, true), 10);
+  }
+  CursorMap cursors;
+  store_progress(kPartition, progress, cursors);
+  progress = load_progress(kPartition, cursors);
+  for (uint64_t stream_id = 1; stream_id <= 2000; ++stream_id) {
+    ASSERT_EQ(progress.has_result(make_header(stream_id)), stream_id % 2 == 1) << stream_id;
+  }
+}
+
+TEST(CursorMap, StreamsThatNeverArriveTakeBoundedSpace) {
+  PartitionProgress progress{.index = 77};
+  for (uint64_t stream_id = 1; stream_id < 6000; stream_id += 2) {
+    progress.add_result(make_header(stream_id, true), 10);
+  }
+  CursorMap cursors;
+  store_progress(kPartition, progress, cursors);
+  EXPECT_LE(progress.ended_origins.size(), 64 + 2048);
+  EXPECT_LE(load_progress(kPartition, cursors).ended_origins.size(), 16 + 2048);
+  EXPECT_TRUE(load_progress(kPartition, cursors).has_result(make_header(5999)));
+}
+
 TEST(CursorMap, HoldsTheSkippedRangesOfManyStarts) {
   PartitionProgress progress;
   for (uint64_t start_index = 1000; start_index <= 50'000; start_index += 1000) {

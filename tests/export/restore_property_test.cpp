@@ -10,6 +10,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "base/hash.h"
 #include "export/line_keys.h"
 #include "protocol/event_lines.h"
 
@@ -175,8 +176,10 @@ TEST(EndedOrigins, HideNoUnreadResult) {
 TEST(RestoreKnownIssue, ResultFromBeforeManyIngressPrimariesIsRecognized) {
   PartitionProgress progress;
   const ResultHeader first{.is_last = true, .stream_id = 8, .origin_id = 1000};
-  for (ResultHeader header = first; header.stream_id < 1000; header.stream_id += 8, header.origin_id += 1000) {
+  // Each primary starts at a random origin.
+  for (ResultHeader header = first; header.stream_id < 1000; header.stream_id += 8) {
     progress.add_result(header, 1);
+    header.origin_id = mix_bits(header.origin_id);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(progress.has_result(first)), "has_result");
 }

@@ -60,3 +60,16 @@ def test_result_from_before_many_concurrent_streams_is_recognized():
             positions = PartitionPositions(0, cursors, True)
             assert not any(add_result(positions, earlier_number, 0) for earlier_number in numbers)
     assert len(cursors) < 10
+
+
+def test_result_from_before_many_idle_streams_is_recognized():
+    """The streams with even numbers are open and have no result."""
+    cursors, numbers = {}, range(21, 620)
+    positions = PartitionPositions(0, cursors, True)
+    for number in numbers[::2]:
+        add_result(positions, number, 0, is_last=True)
+        positions.advance_cursor(number, 0)
+    # A reader must also store the ranges that it has only loaded.
+    PartitionPositions(0, cursors, True).advance_cursor(1000, 0)
+    restarted = PartitionPositions(0, cursors, True)
+    assert [add_result(restarted, number, 0) for number in numbers] == [number % 2 == 0 for number in numbers]

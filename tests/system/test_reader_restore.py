@@ -212,6 +212,26 @@ def test_new_consumer_name_renumbers_lines_after_a_restore(start_cluster, tmp_pa
         pytest.fail("line keys repeat")
 
 
+def test_restore_repeats_no_result_from_before_many_idle_streams(start_cluster, tmp_path, database):
+    cluster = start_cluster(SMALL_CLUSTER.replace("partition_count = 64", "partition_count = 1"))
+    readers = Readers(cluster, tmp_path, database)
+    # The backup has this chunk, and not its result.
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("classification")))
+    send_query(cluster, "first", is_last=True)
+    create_backup(cluster, tmp_path / "backup")
+    wait_for_query(cluster, "first")
+    names = make_names("later", 70)
+    for name in names:
+        eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), f"idle-{name}").disconnect()
+        send_query(cluster, name, name, is_last=True)
+    cluster.read_results(1 + len(names))
+    readers.read_results()
+    restore_backup(cluster, tmp_path / "backup")
+    cluster.read_results(1)
+    readers.read_results()
+    readers.check_queries(sorted(["first", *names]))
+
+
 def test_old_ingress_disks_repeat_no_finished_stream(start_cluster, tmp_path):
     config = SMALL_CLUSTER.replace("partition_count = 64", "partition_count = 1")
     cluster = start_cluster(config, "--set", "sink.retention_s=0", "--set", "sink.tombstone_lifetime_s=1")

@@ -13,9 +13,13 @@ from .encoding import Error, Reader, pack
 
 _MAX_POSITION_COUNT = 32
 _MAX_STORED_POSITION_COUNT = 2048
-# Each position of an open stream can split a range, so it permits another one beyond these two limits.
+# Each open stream can split a range, so it permits another one beyond these two limits.
 _MAX_ENDED_RANGE_COUNT = 64
 _MAX_STORED_ENDED_RANGE_COUNT = 16
+# A stream that the reader never gets splits a range for good.
+_MAX_SPLIT_COUNT = 2048
+# Each ingress primary counts from a random origin, so the higher bits tell whose a range is.
+_ORIGIN_COUNTER_BITS = 32
 _MAX_SKIPPED_RANGE_COUNT = 64
 _MAX_INTEGER = (1 << 64) - 1
 # Added to an origin for the last result that the sink substitutes for its lost ones.
@@ -59,6 +63,12 @@ class _EndedRange(NamedTuple):
 
 def _pack_list(elements: list[bytes]) -> bytes:
     return pack("I", len(elements)) + b"".join(elements)
+
+
+def _count_splits(ranges: list[_EndedRange]) -> int:
+    """An open stream without a result has no position, and shows only as a split."""
+    prefixes = {ended.first_origin_id >> _ORIGIN_COUNTER_BITS for ended in ranges}
+    return min(len(ranges) - len(prefixes), _MAX_SPLIT_COUNT)
 
 
 class PartitionPositions:
@@ -146,11 +156,13 @@ class PartitionPositions:
                 added = (other if precedes else added)._replace(origin_count=other.origin_count + added.origin_count)
             else:
                 others.append(other)
-        self._ended_ranges = [*others, added][-_MAX_ENDED_RANGE_COUNT - len(self._encodings) :]
+        ranges = [*others, added]
+        self._ended_ranges = ranges[-_MAX_ENDED_RANGE_COUNT - max(len(self._encodings), _count_splits(ranges)) :]
 
     def _store_cursor(self, index: int) -> None:
         positions = list(self._encodings.values())[-_MAX_STORED_POSITION_COUNT:]
-        ended_ranges = self._ended_ranges[-_MAX_STORED_ENDED_RANGE_COUNT - len(positions) :]
+        extra_count = max(len(positions), _count_splits(self._ended_ranges))
+        ended_ranges = self._ended_ranges[-_MAX_STORED_ENDED_RANGE_COUNT - extra_count :]
         body = _pack_list([pack("QQ", *pair) for pair in self._skipped_ranges])
         body += _pack_list([pack("QQQQ", *ended) for ended in ended_ranges])
         body += _pack_list(positions)
