@@ -43,6 +43,14 @@ def list_holders(cluster, role, stream_name):
     return [cluster_map["nodes"][holder["node"]]["name"] for holder in holders]
 
 
+def isolate_node(cluster, node_name):
+    """Clients still reach the node."""
+    others = [node["name"] for node in cluster.get_nodes() if node["role"] != "etcd" and node["name"] != node_name]
+    for name, blocked_names in [(node_name, others), *((name, [node_name]) for name in others)]:
+        if not name.startswith("controller"):  # A controller has no emulator.
+            cluster.request(name, "/faults/peers", {"blocked_nodes": blocked_names})
+
+
 def test_call_after_an_interrupted_one_stores_its_chunk_once(cluster, monkeypatch):
     def send_interrupted_chunk(name):
         def interrupt_after_acceptance(*_arguments):
@@ -313,11 +321,7 @@ def test_idle_follower_leaves_an_isolated_primary(cluster):
     names = []
     threading.Thread(target=lambda: names.append(next(results).stream_name), daemon=True).start()
     time.sleep(timeout_s + 1)
-    primary = list_holders(cluster, "sink", "stream")[0]
-    others = [node["name"] for node in cluster.get_nodes() if node["role"] != "etcd" and node["name"] != primary]
-    for name, blocked_names in [(primary, others), *((name, [primary]) for name in others)]:
-        if not name.startswith("controller"):  # A controller has no emulator.
-            cluster.request(name, "/faults/peers", {"blocked_nodes": blocked_names})
+    isolate_node(cluster, list_holders(cluster, "sink", "stream")[0])
     send_names(eagerpipe.Cluster(cluster.directory), "stream", ["a"])
     assert wait_until(lambda: names, "the follower has a result", 30) == ["stream"]
     results.close()

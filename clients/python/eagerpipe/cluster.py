@@ -27,7 +27,9 @@ _ACTIVE, _LOST = 0, 2
 # A paused node or a dead port never answers. These bound the time for which it delays other attempts.
 _NEXT_ADDRESS_DELAY_S = 0.25
 _PRIMARY_CHECK_INTERVAL_S = 0.5
-# Both grow by the last handshake's duration, up to this, because further attempts add to a congestion.
+# Busy replies can last for hours, and reach every tap of a cluster.
+MAP_POLL_INTERVAL_S = 2.0
+# All three grow by the last handshake's duration, up to this, because further attempts add to a congestion.
 _MAX_DELAY_EXTENSION_S = 2.0
 # Each map that times out doubles the next one's timeout, up to this, because abandoned maps stay in a link's queue.
 _MAX_MAP_TIMEOUT_S = 24.0
@@ -79,9 +81,9 @@ class Cluster:
         self.tenant = tenant_credential.split(".")[2] if tenant_credential else "default"
         self._map = ClusterMap(0, [], [], [])
         self._map_requests: dict[tuple[int, str], Future[ClusterMap]] = {}
-        self._next_map_time = self._delay_extension_s = 0.0
+        self._next_map_time = self._poll_time = self._delay_extension_s = 0.0
         self._map_timeout_s = SILENCE_TIMEOUT_S
-        # Those of the primary that has last been silent. It is the last source of a map.
+        # Those of the primary that has last been silent or busy. It is the last source of a map.
         self._silent_addresses: tuple[Address, ...] = ()
         self._tls = None
         if "ca_file" in config:
@@ -141,6 +143,14 @@ class Cluster:
 
     def fetch_map(self, credential_kind: str) -> ClusterMap:
         return self._start_map_request(credential_kind).result()
+
+    def poll_map(self, credential_kind: str, busy_addresses: tuple[Address, ...]) -> ClusterMap:
+        """Returns the known map. If no caller has recently requested one, it starts a request for a later call."""
+        now = time.monotonic()
+        if now > max(self._poll_time, self._next_map_time) + MAP_POLL_INTERVAL_S + self._delay_extension_s:
+            self._poll_time, self._silent_addresses = now, busy_addresses
+            self._start_map_request(credential_kind)
+        return self._map
 
     def _start_map_request(self, credential_kind: str) -> Future[ClusterMap]:
         """Concurrent callers share one request, so that many taps do not fill a slow link with maps."""

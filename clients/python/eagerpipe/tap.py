@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import BinaryIO, Self
 
-from .cluster import Cluster
+from .cluster import MAP_POLL_INTERVAL_S, Cluster
 from .encoding import Error, Reader, pack, pack_string
 from .fork_locks import start_thread
 from .rerun import HEAD_BYTES, Generation, InputMapping, Position, describe_first_packet, find_accepted_prefix
@@ -125,13 +125,17 @@ class Tap:
         and so does a link that has transferred a part of the chunk."""
         silence_timeout_s = SILENCE_TIMEOUT_S
         partial_transfer_count = 0
+        first_poll_time = time.monotonic() + MAP_POLL_INTERVAL_S
 
         def attempt() -> bool:
             nonlocal silence_timeout_s, partial_transfer_count
             try:
                 link = self._link or self._connect()
                 link.silence_timeout_s = silence_timeout_s
-                return (self._is_open_on_link or self._open(link)) and action(link)
+                is_done = (self._is_open_on_link or self._open(link)) and action(link)
+                if not is_done and time.monotonic() > first_poll_time:
+                    self._check_busy_primary()
+                return is_done
             except BaseException as error:
                 # TCP's backoff silences a congested link for seconds, and each new link starts the chunk again.
                 if self._link and isinstance(error, TimeoutError):
@@ -157,6 +161,13 @@ class Tap:
             if not self._has_thread:
                 start_thread(partial(_run_keepalive, weakref.ref(self)))
                 self._has_thread = True
+
+    def _check_busy_primary(self) -> None:
+        """A primary that is cut off from the other nodes replies busy also after its replacement."""
+        cluster_map = self._cluster.poll_map("tap", self._primary)
+        partition = cluster_map.get_partition(self._cluster.tenant, self._name)
+        if cluster_map.get_primary(Service.TAP, partition) != self._primary:
+            raise ConnectionError(f"partition {partition} has a new primary")
 
     def _handle_fork(self) -> None:
         """The child has none of the threads that may hold the lock, and must leave the socket to the parent."""
