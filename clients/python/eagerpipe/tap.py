@@ -42,11 +42,13 @@ class Tap:
     def __init__(self, cluster: Cluster, name: str) -> None:
         self.generation = _LATEST_GENERATION
         self.position = Position()
+        # It is ahead of `position` after a call whose chunk was accepted has raised an exception.
+        self._accepted_position = Position()
         self._generations: list[Generation] = []
         # What this object has sent of the generation's head. None if ingress takes no InputMapping.
         self._head: bytes | None = None
-        # Where the stream ends if the chunk of a call that has raised an exception was accepted.
-        self._unconfirmed_end: Position | None = None
+        # The start and the end of the latest chunk. Unless that end is `position`, its call has raised an exception.
+        self._chunk_range = (self.position, self.position)
         self._cluster = cluster
         self._name = name
         self._tap_id = secrets.randbits(64) | 1
@@ -87,16 +89,14 @@ class Tap:
         self._run(lambda link: True)
 
     def send_chunk(self, data: bytes, is_last: bool = False) -> None:
-        """Returns once the chunk is accepted."""
-        start, end = self.position, self.position.advance(data, is_last)
-        if self._unconfirmed_end not in (None, end):
-            self._run(lambda link: True)
-            start, end = self.position, self.position.advance(data, is_last)
+        """Returns once the chunk is accepted. After a call that has raised an exception, an equal chunk repeats it."""
+        start = self._find_chunk_start(data, is_last)
+        end = start.advance(data, is_last)
         header = pack("QQIIq??Q", start.next_sequence, start.byte_count, len(data), 0, 0, is_last, False, end.checksum)
         mapping = self._extend_head(start.byte_count, data)
 
         def attempt(link: Link) -> bool:
-            if self.position == start:
+            if self._accepted_position == start:
                 if mapping.first_packet_end > start.byte_count:
                     link.send_item(_INPUT_MAPPING, pack(_INPUT_MAPPING_LAYOUT, *mapping))
                 link.send_item(_CHUNK_HEADER, header)
@@ -106,12 +106,22 @@ class Tap:
                         raise ConnectionError(
                             f"ingress has acknowledged {sequence} chunks instead of {end.next_sequence}"
                         )
-                    self.position = end
-            return self.position == end
+                    self._accepted_position = end
+            return self._accepted_position == end
 
-        self._unconfirmed_end = end
+        self._chunk_range = (start, end)
         self._run(attempt)
-        self._unconfirmed_end = None
+        # A signal handler can raise before any statement, so only the last one marks the call as complete.
+        self.position = end
+
+    def _find_chunk_start(self, data: bytes, is_last: bool) -> Position:
+        start, end = self._chunk_range
+        if end == self.position:
+            return end
+        # The exception may have left a part of the chunk, or its reply, on the link. A new one gives the position.
+        self.disconnect()
+        self._run(lambda link: True)
+        return start if start.advance(data, is_last) == end else self._accepted_position
 
     def _extend_head(self, offset: int, data: bytes) -> InputMapping:
         """Without the first packet, no tap could tell a copy that is shorter than the head from new input."""
@@ -157,7 +167,7 @@ class Tap:
                 self._is_forked = False
             while not self._cluster.run_with_retries(attempt):
                 pass
-            self._needs_keepalive = not self.position.is_closed
+            self._needs_keepalive = not self._accepted_position.is_closed
             if not self._has_thread:
                 start_thread(partial(_run_keepalive, weakref.ref(self)))
                 self._has_thread = True
@@ -216,12 +226,13 @@ class Tap:
             generation, position = opened.read_number("I"), Position(*opened.read_numbers("QQQ?"))
             if opened.read_number("?"):
                 raise (Error if self._is_opened else ConnectionError)(f"another tap is sending stream {self._name!r}")
-            if self._is_opened and position not in (self.position, self._unconfirmed_end):
+            if self._is_opened and position not in (self._accepted_position, self._chunk_range[1]):
                 raise Error(f"stream {self._name!r} was changed while the tap was disconnected")
             self._generations, has_mappings = _read_generations(opened)
             if not self._is_opened:
                 self._head = b"" if has_mappings else None
-            self.generation, self.position = generation, position
+                self.position, self._chunk_range = position, (position, position)
+            self.generation, self._accepted_position = generation, position
             self._is_opened = self._is_open_on_link = True
         return self._is_open_on_link
 

@@ -1,0 +1,106 @@
+"""An exception of a signal handler can end `Tap.send_chunk` at any line."""
+
+import itertools
+import linecache
+import sys
+from functools import partial
+from pathlib import Path
+
+import eagerpipe
+import pytest
+from numbered_packets import PCAP_HEADER, build_record, check_delivery, read_delivery
+from stream_results import SMALL_CLUSTER
+
+PACKAGE_DIRECTORY = str(Path(eagerpipe.__file__).parent)
+
+
+def interrupt_at_new_line(function, interrupted_lines):
+    """Raises at the client's first line that is not in `interrupted_lines`, and adds it. Returns whether it has."""
+
+    def trace(frame, event, _argument):
+        line = (frame.f_code.co_filename, frame.f_lineno)
+        if not line[0].startswith(PACKAGE_DIRECTORY):
+            return None
+        # Unlike a signal handler, a trace function can raise between a `with` block and the release of its lock.
+        if (
+            event == "line"
+            and line not in interrupted_lines
+            and not linecache.getline(*line).strip().startswith("with ")
+        ):
+            interrupted_lines.add(line)
+            raise KeyboardInterrupt
+        return trace
+
+    sys.settrace(trace)
+    try:
+        function()
+    except KeyboardInterrupt:
+        return True
+    finally:
+        sys.settrace(None)
+    return False
+
+
+def raise_timeout(_timeout_s):
+    raise TimeoutError
+
+
+def prepare_link(tap, link_state):
+    if link_state == "closed":
+        tap.disconnect()
+    elif link_state == "timing_out":
+        tap._link.wait_for_message = raise_timeout
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(SMALL_CLUSTER)
+
+
+@pytest.fixture
+def tap(cluster):
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "stream") as tap:
+        tap.send_chunk(PCAP_HEADER)
+        yield tap
+
+
+@pytest.mark.parametrize("link_state", ["open", "closed", "timing_out"])
+def test_repeated_chunk_is_stored_once(cluster, tap, link_state):
+    interrupted_lines, names = set(), []
+    for index in itertools.count():
+        names.append(f"query-{index}")
+        send_chunk, start = partial(tap.send_chunk, build_record(names[-1])), tap.position
+        prepare_link(tap, link_state)
+        if not interrupt_at_new_line(send_chunk, interrupted_lines):
+            break
+        assert tap.position == start
+        send_chunk()
+    assert len(interrupted_lines) > 100
+    check_delivery(cluster, names)
+
+
+def test_repeated_last_chunk_is_stored_once(cluster, tap):
+    interrupted_lines, names = set(), []
+    for index in itertools.count():
+        names.append(f"query-{index}")
+        tap.open_next_generation()
+        send_chunk = partial(tap.send_chunk, PCAP_HEADER + build_record(names[-1]), is_last=True)
+        if not interrupt_at_new_line(send_chunk, interrupted_lines):
+            break
+        send_chunk()
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+@pytest.mark.parametrize("link_state", ["open", "timing_out"])
+def test_other_chunks_after_an_interrupted_one_are_stored_even_if_equal(cluster, tap, link_state):
+    interrupted_lines, call_count = set(), 0
+    for index in itertools.count():
+        prepare_link(tap, link_state)
+        if not interrupt_at_new_line(partial(tap.send_chunk, build_record(f"query-{index}")), interrupted_lines):
+            break
+        for _ in range(2):
+            tap.send_chunk(build_record("other"))
+            call_count += 1
+    counts = read_delivery(cluster).counts
+    assert counts.pop("other") == call_count
+    assert set(counts.values()) == {1}
