@@ -10,11 +10,15 @@ route.
 **Fix:** Partly fixed. The node's report now holds the chunk, so one failure in a child process decides. That saves a
 route and, for a hang, one `call_timeout_s`.
 
-**Other attempts and limits:** The rest has no fix in this design. A call is valid until `call_timeout_s`, 10 s by
-default, so a hang cannot be decided within 10 s (`HangingChunkStallsItsStreamForUnder10Seconds` is expected to fail).
-The first crash is in the node unless every stream has a process of its own, which 30,000 streams rule out. The events
-of the chunk need the stage that fails.
+**What remains, and why:** Nothing else was tried.
+
+| Cost | Why it remains |
+| --- | --- |
+| A hang stalls its stream for over 10 s | The stream is isolated after about 0.5 s, and the call in the child process then gets all of `call_timeout_s`, 10 s by default. Deciding sooner would quarantine the chunks of slow calls that return in time. A lower `call_timeout_s` shortens the stall; the default stays, because valid stages may rely on it. |
+| The first crash or hang ends a node | Stages run in the node's process, where a thread that crashes or hangs cannot be ended alone. One child process per shard for all streams would save the node, but every byte would cross a process boundary, and the shard's other streams would still be replayed. That redesign of the worker was neither built nor measured. |
+| The chunk's events are missing | Only the stage that fails can compute them. The chunk is kept in quarantine, and its result is an `error` event. |
 
 **Cost:** None.
 
 **Test:** `CrashingChunkIsQuarantinedAfterOneFailureInAChildProcess` in `tests/ingress/stream_progress_test.cpp`.
+`HangingChunkStallsItsStreamForUnder10Seconds` is expected to fail.
