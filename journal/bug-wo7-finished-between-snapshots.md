@@ -18,6 +18,10 @@ The fences of 0.2.0 list none, so by reading, an upgrade would do that to every 
 
 Comparing times instead has no bound either: ingress dates a tombstone when it appends it, which an outage can put any time after the sink's last result.
 
+**Why no fix without a new format or message exists.** The restored sink has no trace of such a stream, and ingress has only its tombstone. The existing query names the streams by the sink's identifiers, and its answer adds only unfinished ones, so
+the name that an `error` event needs cannot reach the sink. Ingress could send it by opening a route for the tombstone. But the sink tells a forgotten stream from one that it never had only by the route's creation epoch, which
+the tombstone does not store. Without it, every stream beyond the fence's last 64 would get a false `error`, as in the attempt.
+
 **Not attempted.** Each tombstone could hold the sink's index of its last result, and ingress could void those that the sink has skipped. That changes the routes' progress messages and both tombstone formats,
 and needs a comparison of every partition before a rerun is answered.
 

@@ -34,6 +34,14 @@ bool has_restarted(const PartitionInfo& assignment) {
   return assignment.history != 0 || assignment.index_offset != assignment.history_offset;
 }
 
+size_t hash_generation(const StreamInfo& stream) {
+  return absl::HashOf(stream.tenant, stream.name, stream.generation);
+}
+
+bool needs_entry_after_fence(const SinkStream& stream) {
+  return stream.is_unreleased && !stream.is_ended && stream.retained_bytes == 0;
+}
+
 /// Entries are loaded out of order, so only a later position counts.
 void advance_stream(SinkStream& stream, ResultPosition position, const ResultPrefix& prefix, bool is_ended) {
   if (position > stream.appended) {
@@ -74,8 +82,14 @@ bool ResultPartition::load_entries(size_t max_count) {
   }
   for (auto& [stream_id, stream] : streams_) {
     stream.expected = stream.expected.value_or(stream.committed);
+    // Version 0.1.0, whose entries have no revision, released streams without a fence.
+    stream.is_unreleased |=
+        stream.analysis_revision != 0 && (stream.entry_index > fence_index_ || stream.epoch > fence_.epoch);
     needs_unrouted_scan_ |= !stream.is_ended && has_restarted(context_.map.get().sink_partitions[id_]);
     update_idle_list(stream);
+  }
+  if (ingress_recovery_index_ > get_start_index(&PartitionInfo::index_offset)) {
+    earlier_stream_hashes_.clear();
   }
   update_accounts();
   return true;
@@ -100,7 +114,11 @@ void ResultPartition::load_entry(const EntryView& entry) {
     stream.epoch = std::max(stream.epoch, state.epoch);
     stream.pipeline_version = std::max(stream.pipeline_version, state.pipeline_version);
     stream.first_index = state.first_index;
-    stream.has_entry = true;
+    stream.entry_index = entry.index;
+    if (has_restarted(context_.map.get().sink_partitions[id_]) &&
+        state.first_index <= get_start_index(&PartitionInfo::index_offset)) {
+      earlier_stream_hashes_.insert(hash_generation(state.info));
+    }
     stream.logged = std::max(stream.logged, state.position);
     stream.expected.reset();
     advance_stream(stream, state.position, state.prefix, state.is_ended);
@@ -114,6 +132,7 @@ void ResultPartition::load_entry(const EntryView& entry) {
     fence_ = {std::max(fence_.epoch, fence.epoch), std::move(fence.ended_streams),
               // A recovery may have lost the entry of any stream.
               entry.index < recovery_index_ ? StreamEpoch{} : fence.known_creation_epoch};
+    fence_index_ = entry.index;
   } else if (kind == Kind::kIngressRecovery) {
     ingress_history_ = std::max(ingress_history_, decode<uint64_t>(entry.metadata));
     ingress_recovery_index_ = entry.index;
@@ -133,11 +152,22 @@ void ResultPartition::load_trims(const EntryView& entry) {
 }
 
 void ResultPartition::record_ingress_recovery() {
-  const uint64_t history = context_.map.get().ingress_partitions[id_].history;
-  if (history > ingress_history_ &&
-      append_entry({.key = static_cast<uint64_t>(Kind::kIngressRecovery), .metadata = encode(history)}) != 0) {
-    ingress_history_ = history;
+  if (const uint64_t history = context_.map.get().ingress_partitions[id_].history; history > ingress_history_) {
+    append_ingress_recovery(history);
   }
+}
+
+bool ResultPartition::record_generation_reuse(const StreamInfo& stream) {
+  return !earlier_stream_hashes_.contains(hash_generation(stream)) || append_ingress_recovery(ingress_history_);
+}
+
+bool ResultPartition::append_ingress_recovery(uint64_t history) {
+  if (append_entry({.key = static_cast<uint64_t>(Kind::kIngressRecovery), .metadata = encode(history)}) == 0) {
+    return false;
+  }
+  ingress_history_ = history;
+  earlier_stream_hashes_.clear();
+  return true;
 }
 
 void ResultPartition::load_result(const EntryView& entry) {
@@ -159,7 +189,7 @@ void ResultPartition::load_result(const EntryView& entry) {
     if (!stream->expected && !trims_.contains(get_tenant_key(stream->info.tenant, Kind::kTrim))) {
       stream->expected.emplace();
     }
-    stream->has_untrimmed_result = stream->has_untrimmed_result || is_untrimmed(stream->info);
+    stream->is_unreleased = stream->is_unreleased || is_untrimmed(stream->info);
     stream->retained_bytes += get_log_bytes(entry.payload_bytes);
     advance_stream(*stream, result.position.get_next(result.is_partial()), result.prefix, result.is_last);
     add_record(*stream, entry, result);
@@ -328,7 +358,7 @@ StreamEpoch ResultPartition::find_known_creation_epoch(const FinishedStreams& fi
   for (const UnfinishedStream& stream : unfinished) {
     const auto known = streams_.find(stream.id);
     // A failover forgets a stream that has no entry yet.
-    if (known == streams_.end() || !known->second.has_entry) {
+    if (known == streams_.end() || known->second.entry_index == 0) {
       return stream.creation_epoch;
     }
   }
@@ -343,6 +373,7 @@ void ResultPartition::erase_stream(const SinkStream& stream) {
 
 void ResultPartition::set_route(SinkStream& stream, SinkRoute* route) {
   stream.route = route;
+  stream.is_unreleased |= route != nullptr;
   first_route_time_ = first_route_time_.value_or(context_.loop.get_time());
   update_idle_list(stream);
 }
@@ -352,6 +383,9 @@ void ResultPartition::update_idle_list(SinkStream& stream) {
   if (stream.route == nullptr && stream.retained_bytes == 0) {
     stream.idle_time = context_.loop.get_time();
     idle_streams_.push(stream);
+  }
+  if (needs_entry_after_fence(stream)) {
+    unrenewed_stream_ids_.insert(stream.id);
   }
 }
 
@@ -366,11 +400,14 @@ EntryIndex ResultPartition::append_entry(EntryHeader header) {
 }
 
 EntryIndex ResultPartition::append_stream_entry(SinkStream& stream) {
+  if (stream.entry_index == 0 && !record_generation_reuse(stream.info)) {
+    return 0;
+  }
   const Bytes metadata = encode(StreamEntry{stream.info, stream.epoch, stream.appended, stream.is_ended, stream.prefix,
                                             stream.analysis_revision, stream.pipeline_version, stream.first_index});
   const EntryIndex index = append_entry({.key = stream.id, .metadata = metadata});
   stream.logged = index == 0 ? stream.logged : stream.appended;
-  stream.has_entry |= index != 0;
+  stream.entry_index = std::max(stream.entry_index, index);
   return index;
 }
 
@@ -738,15 +775,34 @@ void ResultPartition::release_streams(const FinishedStreams& finished) {
     }
     const Bytes metadata = encode(fence);
     header.metadata = metadata;
-    if (append_entry(std::move(header)) == 0) {
+    const EntryIndex index = append_entry(std::move(header));
+    if (index == 0) {
       return;
     }
     fence_ = fence;
+    fence_index_ = index;
+    unrenewed_stream_ids_.merge(std::exchange(renewed_stream_ids_, {}));
     for (const SinkStream* stream : batch) {
       erase_stream(*stream);
     }
     rest = rest.subspan(batch.size());
   }
+}
+
+size_t ResultPartition::renew_stream_entries(size_t max_count) {
+  size_t count = 0;
+  for (; count < max_count && !unrenewed_stream_ids_.empty(); ++count) {
+    const uint64_t stream_id = *unrenewed_stream_ids_.begin();
+    if (SinkStream* stream = find_stream(stream_id); stream != nullptr && needs_entry_after_fence(*stream)) {
+      // Only its route appends a stream's first entry.
+      if (stream->entry_index != 0 && stream->entry_index < fence_index_ && append_stream_entry(*stream) == 0) {
+        break;
+      }
+      renewed_stream_ids_.insert(stream_id);
+    }
+    unrenewed_stream_ids_.erase(stream_id);
+  }
+  return count;
 }
 
 }  // namespace eagerpipe

@@ -6,6 +6,8 @@
 #include <set>
 #include <string>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/containers.h"
 #include "base/ring_queue.h"
 #include "protocol/consumer_messages.h"
@@ -38,12 +40,11 @@ struct SinkStream : WaitListHook<> {
   /// The position after the newest result entry that this primary has seen. A result beyond it follows lost ones.
   std::optional<ResultPosition> expected;
   bool is_ended = false;
-  /// Its stream entry is in the log, committed or not.
-  bool has_entry = false;
   /// This primary has appended a result of it.
   bool has_new_result = false;
-  /// It was loaded with a result that no trim covers, so its entry is not a released one that has reappeared.
-  bool has_untrimmed_result = false;
+  /// Its entry is not a released one that has reappeared: it has had a route on this primary, or was loaded with a
+  /// result that no trim covers, or with an entry that is newer than the fence by its index or its epoch.
+  bool is_unreleased = false;
   /// A route on this primary has begun a new result. That precedes the comparison's checkpoint only if it has failed.
   bool is_compared = false;
   /// Unless it is kAnalysisRevision, the next replay needs the stored results.
@@ -53,6 +54,8 @@ struct SinkStream : WaitListHook<> {
   /// Earlier results of this identifier have lost their stream entry in a recovery. They count as lost for good,
   /// because ingress has been told a position without them.
   EntryIndex first_index = 0;
+  /// Of its newest stream entry in the log, committed or not; 0 if there is none.
+  EntryIndex entry_index = 0;
   /// Of the newest result that this primary has seen; 0 if there is none.
   uint64_t last_origin_id = 0;
   /// How often the next result has lost an unfinished piece to a suspension.
@@ -183,6 +186,9 @@ class ResultPartition : public WaitListHook<> {
   /// Returns up to `max_count` streams that have been idle for `min_idle_time`, and restarts their idle time.
   std::vector<uint64_t> take_idle_streams(Duration min_idle_time, size_t max_count);
   void release_streams(const FinishedStreams& finished);
+  /// Appends the entries of open streams without a retained result again, if a fence has followed them. Only that order
+  /// tells the next primary that they are unreleased. Returns how many it has examined, at most `max_count`.
+  size_t renew_stream_entries(size_t max_count);
 
   /// Logs the latest recovery of the ingress partition, unless that is done or the log cannot take the entry now.
   void record_ingress_recovery();
@@ -206,6 +212,10 @@ class ResultPartition : public WaitListHook<> {
   void load_trims(const EntryView& entry);
   void load_result(const EntryView& entry);
   void bound_old_trims();
+  /// Logs a recovery of ingress if the new `stream` has the name and generation of one from before the last start from
+  /// disks: ingress was restored from earlier ones. Returns false if the log cannot take that entry now.
+  bool record_generation_reuse(const StreamInfo& stream);
+  bool append_ingress_recovery(uint64_t history);
   /// Completes `entry`. The header's metadata is valid until this thread's next call.
   EntryHeader make_result_header(const SinkStream& stream, ResultEntry& entry) const;
   void record_appended(SinkStream& stream, const ResultEntry& entry, uint64_t byte_count, Slice cached_payload);
@@ -237,6 +247,13 @@ class ResultPartition : public WaitListHook<> {
   EntryIndex loaded_index_ = 0;
   EntryIndex loaded_result_index_ = 0;
   FenceEntry fence_;
+  EntryIndex fence_index_ = 0;
+  /// Between them they have every stream of renew_stream_entries: those that it has examined since the newest fence,
+  /// and the others.
+  std::set<uint64_t> renewed_stream_ids_;
+  std::set<uint64_t> unrenewed_stream_ids_;
+  /// Of the streams from before the last start from disks, unless a recovery of ingress has been logged since.
+  absl::flat_hash_set<size_t> earlier_stream_hashes_;
   /// The ingress history in the newest appended entry, and the index of the newest committed one.
   uint64_t ingress_history_ = 0;
   EntryIndex ingress_recovery_index_ = 0;

@@ -216,6 +216,7 @@ size_t Sink::release_when_writable(ResultPartition& partition, size_t max_count)
     }
     partition.record_ingress_recovery();
     count = partition.release_results(scale_retention(settings_.retention, usage), max_index, max_count);
+    count += partition.renew_stream_entries(max_count - count);
     query_finished_streams(partition);
   }
   if (!log_.is_writable(id)) {
@@ -254,6 +255,10 @@ void Sink::query_finished_streams(ResultPartition& partition) {
           end_lost_streams(partition, *finished);
           partition.release_streams(*finished);
           query_finished_streams(partition);
+          // The answer to a further query may bring another fence.
+          if (!queries_.contains(partition.get_id())) {
+            partition.renew_stream_entries(kMaxReleaseCount);
+          }
         } else {
           partition.restart_unrouted_scan();
         }
@@ -268,7 +273,7 @@ void Sink::end_lost_streams(ResultPartition& partition, const FinishedStreams& f
     }
     // The released entry of a stream that has ended can reappear after a restart. The fence has passed its epoch.
     const bool is_unknown = std::ranges::count(finished.unknown_stream_ids, stream_id) > 0;
-    if (!is_unknown && !stream->has_untrimmed_result && stream->epoch <= partition.get_fence()) {
+    if (!is_unknown && !stream->is_unreleased && stream->epoch <= partition.get_fence()) {
       continue;
     }
     const ChunkInfo chunk{.sequence = stream->appended.sequence, .is_last = true, .is_quarantined = true};

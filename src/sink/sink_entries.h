@@ -22,7 +22,8 @@ enum class SinkEntryKind : uint8_t {
   /// The metadata is the TrimEntry of one or more tenants.
   kTrim = 3,
   kPartitionFence = 4,
-  /// The metadata is a PartitionInfo::history of the ingress partition. Readers learn of that recovery at this index.
+  /// The metadata is a PartitionInfo::history of the ingress partition. Readers learn of that recovery at this index,
+  /// or, if the history has not changed, of a restore of ingress from earlier disks.
   kIngressRecovery = 5,
   /// The metadata lists the latest start indexes that notices of a restore have given to readers as cursors.
   kNoticeCursors = 6,

@@ -76,6 +76,28 @@ class MissingResultsTest : public SinkFixture {
     log_.acquire_partition();
   }
 
+  /// The count of `error` events in the retained results, once the sink has asked ingress about its streams.
+  size_t count_error_results() {
+    simulation_.run_for(10s);
+    return std::ranges::count_if(read_retained_results().texts,
+                                 [](const auto& stream) { return stream.second.find("error") != std::string::npos; });
+  }
+
+  /// Stream `number` ends, and the sink deletes all results and forgets it. Returns its first entry.
+  auto finish_and_release_stream(uint64_t number) {
+    const uint64_t stream_count = get_status()["stored_stream_count"];
+    ScriptedRoute& route = open_route(describe_route(number));
+    auto first_entry = *log_.entries.rbegin();
+    route.send_result({.is_last = true}, "0\n");
+    EXPECT_TRUE(wait_until([&] { return route.progress.committed_count == 1; }));
+    finished_stream_ids_.insert(route.open.stream_id);
+    routes_.clear();
+    consume_results();
+    delete_committed_results();
+    EXPECT_TRUE(wait_until([&] { return get_status()["stored_stream_count"] == stream_count; }, 1min));
+    return first_entry;
+  }
+
   void recover_partition(const std::function<bool(EntryIndex)>& is_lost) {
     log_.lose_partition();
     std::erase_if(log_.entries, [&](const auto& entry) { return is_lost(entry.first); });
@@ -445,6 +467,70 @@ TEST_F(MissingResultsTest, EachReaderIsToldOfAnIngressRecoveryOnce) {
   EXPECT_TRUE(read_retained_results({.start_cursors = {notice.cursor}}).missing_results.empty());
   recover_ingress();
   EXPECT_EQ(following_reader.missing_results.size(), 2);
+}
+
+TEST_F(MissingResultsTest, StreamWithoutResultsThatIngressHasFinishedGetsAnErrorAfterLaterReleases) {
+  store_results(0, 1);
+  finish_and_release_stream(2);
+  reload_partition();
+  finish_and_release_stream(3);
+  start_from_disks(1000);
+  finished_stream_ids_.insert(describe_route(1).stream_id);
+  EXPECT_EQ(count_error_results(), 1);
+}
+
+TEST_F(MissingResultsTest, ReleaseCostsOneEntryPerOpenStreamWithoutResults) {
+  constexpr uint64_t kOpenStreamCount = 100;
+  const auto count_entries_of_release = [this](uint64_t number) {
+    const EntryIndex first_index = log_.last_index;
+    finish_and_release_stream(number);
+    simulation_.run_for(1min);
+    return log_.last_index - first_index;
+  };
+  const uint64_t base_count = count_entries_of_release(1);
+  for (uint64_t number = 3; number < 3 + kOpenStreamCount; ++number) {
+    open_route(describe_route(number));
+  }
+  EXPECT_EQ(count_entries_of_release(2), base_count + kOpenStreamCount);
+}
+
+TEST_F(MissingResultsTest, ReleasedEntryThatReappearsGetsNoErrorAfterLaterReleases) {
+  const auto released_entry = finish_and_release_stream(1);
+  ASSERT_EQ(released_entry.second.key, describe_route(1).stream_id);
+  log_.entries.insert(released_entry);
+  // Ingress calls it finished only after another release and another start.
+  finished_stream_ids_.clear();
+  start_from_disks(1000);
+  ASSERT_EQ(get_status()["stored_stream_count"], 1);
+  finish_and_release_stream(2);
+  start_from_disks(2000);
+  finished_stream_ids_.insert(released_entry.second.key);
+  EXPECT_EQ(count_error_results(), 0);
+}
+
+TEST_F(MissingResultsTest, OneNoticePrecedesTheGenerationsThatIngressUsesAgain) {
+  store_results(0, 1);
+  open_route(describe_route(2));
+  start_from_disks(1000);
+  store_results(1, 2);
+  const auto store_generation = [&](uint64_t number, const std::string& name, uint32_t generation) {
+    RouteOpen open = describe_route(number);
+    open.stream = {"acme", name, generation};
+    ScriptedRoute& route = open_route(open);
+    route.send_result({}, "0\n");
+    ASSERT_TRUE(wait_until([&] { return route.progress.committed_count == 1; }));
+  };
+  store_generation(3, "1", 1);
+  const RecordingReader& reader = read_retained_results();
+  EXPECT_TRUE(reader.missing_results.empty());
+
+  store_generation(4, "1", 0);
+  reload_partition();
+  store_generation(5, "2", 0);
+  ASSERT_TRUE(wait_until([&] { return reader.headers.size() == 5; }));
+  ASSERT_EQ(reader.missing_results.size(), 1);
+  EXPECT_EQ(reader.missing_results[0].cause, Cause::kRecovered);
+  EXPECT_LT(reader.missing_results[0].cursor.index, reader.headers[3].cursor.index);
 }
 
 TEST_F(MissingResultsTest, ReleasedStreamThatARecoveryBringsBackHasEnded) {

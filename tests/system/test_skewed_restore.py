@@ -10,7 +10,7 @@ from pathlib import Path
 import eagerpipe
 import pytest
 from conftest import Cluster, wait_until
-from export_destinations import start_database
+from export_destinations import read_exported_files, start_database
 from node_processes import start_node
 from numbered_packets import make_names, read_delivery, wait_for_query
 from stream_results import SMALL_CLUSTER
@@ -96,9 +96,7 @@ def mark_known_issue(reason: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
 
 
-@pytest.mark.parametrize(
-    "has_result", [True, pytest.param(False, marks=mark_known_issue("the entry may be a released one"))]
-)
+@pytest.mark.parametrize("has_result", [True, False])
 def test_stream_that_is_older_than_a_forgotten_one_gets_an_error(start_cluster, tmp_path, has_result):
     options = ["--set", "sink.retention_s=0", "--set", "sink.tombstone_lifetime_s=1"]
     cluster = start_cluster(ONE_PARTITION_CLUSTER, *options)
@@ -212,7 +210,6 @@ def test_only_a_reader_without_the_end_gets_the_error_of_a_recovery(start_cluste
     check_error_counts(readers, 0)
 
 
-@mark_known_issue("no reader gets a notice of the restore")
 def test_line_keys_stay_unique_if_only_ingress_is_behind(start_cluster, tmp_path, database):
     cluster = start_cluster(ONE_PARTITION_CLUSTER)
     readers = Readers(cluster, tmp_path, database)
@@ -230,6 +227,33 @@ def test_line_keys_stay_unique_if_only_ingress_is_behind(start_cluster, tmp_path
     readers.read_results()
     readers.check_query_names(sorted(["first", "new", *names]))
     if readers.list_exports_with_repeated_keys():
+        pytest.fail("line keys repeat")
+
+
+@pytest.mark.parametrize(
+    "is_forgotten", [False, pytest.param(True, marks=mark_known_issue("only the destination knows the generation"))]
+)
+def test_line_keys_of_a_forgotten_stream_are_not_used_again(start_cluster, tmp_path, is_forgotten):
+    options = ["--set", "sink.retention_s=0", "--set", "sink.tombstone_lifetime_s=1"] if is_forgotten else []
+    cluster = start_cluster(ONE_PARTITION_CLUSTER, *options)
+    export_command = ("export", "--consumer", "archive", "--once", "--to", tmp_path / "output")
+    cluster.run(*export_command)
+    send_query(cluster, "first", is_last=True)
+    create_snapshots(cluster, ["ingress"], tmp_path)
+    names = make_names("stream", 12)
+    for name in names:
+        send_query(cluster, name, name, is_last=True)
+    cluster.read_results(13)
+    cluster.run(*export_command)
+    wait_until(lambda: not is_forgotten or count_stored_streams(cluster) == 0, "the sink has forgotten the streams")
+    restore_with_earlier_role(cluster, "ingress", tmp_path)
+    cluster.up()
+    send_query(cluster, "new", names[0], is_last=True)
+    wait_for_query(cluster, "new")
+    cluster.run(*export_command)
+    queries = [event for event in read_exported_files(tmp_path / "output") if "dns" in event]
+    first, second = (event for event in queries if event["stream_name"] == names[0])
+    if all(first[key] == second[key] for key in ("generation", "sequence", "event_index")):
         pytest.fail("line keys repeat")
 
 
