@@ -16,6 +16,7 @@
 namespace eagerpipe {
 
 /// Reads the records of a capture file, as far as a ContentReader returns them. Reading throws FileReadError.
+/// capture_file_overwrite.cpp has the methods that compare the file with the FileTail of an earlier content.
 class CaptureFile {
  public:
   /// Must give `bytes` to `scanner`, and return what that does.
