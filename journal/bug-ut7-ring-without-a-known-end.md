@@ -42,6 +42,8 @@ packets in 63 more seeds. Reporting earlier packets that directly follow the new
 **Open.**
 
 - After a step back of the clock, the old rest is not earlier. A file that is first read within such a cycle is repeated at each write; before, the writes were lost.
+- If the first read finds only packets that are earlier than the new capture's first, the next write changes no last ordered packet, and the file is sent whole again. No fix was attempted.
+  `test_ring_that_is_first_read_after_reordered_first_packets` is expected to fail; its control is `test_ring_that_is_first_read_after_ordered_first_packets`.
 - A capture whose rest was sent at a first read is repeated in part if the next cycle starts before another read. So is the first one after a ledger of 0.2.0, and a few packets in 2 of 1,200 pcapng rings that neither pause nor truncate.
 - A whole cycle between two reads is not counted if its records line up with the next cycle's, and it is under 20 s long or [leaves the previous cycle's last packet](bug-xt1-clock-step-within-an-overwriting-capture.md).
 

@@ -4,6 +4,9 @@
 
 **Symptom.** A writer paused twice within a packet that crossed the preallocated end. Every packet was delivered, and one was counted as dropped.
 
-**Cause** (by reading). Fewer than 4,096 final zeros are no preallocation, so filling them is an overwrite. The replaced record's partial packet is counted unless it is sent by the next listing.
+**Cause.** Fewer than 4,096 final zeros are no preallocation, so filling them is an overwrite. The replaced record's partial packet was counted unless it was sent by the next listing.
 
-**Open.** No fix was attempted. `test_pauses_within_a_packet_beyond_the_preallocation_count_no_drop` is expected to fail.
+**Fix.** It is not counted while the same inode has the same whole records and a partial packet. The present record sends or counts that one.
+Of the in-place model's seeds 0 to 3,999, two have one false drop less, and no other figure changes.
+
+**Test.** `test_pauses_within_a_packet_beyond_the_preallocation`, which also checks that the packet is counted once if the file is removed instead.

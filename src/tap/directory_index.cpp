@@ -512,7 +512,8 @@ void DirectoryIndex::settle_records() {
       ++entry;
       continue;
     }
-    const bool has_successor = has_named_successor(record) || has_truncated_successor(record);
+    const bool has_successor =
+        has_named_successor(record) || has_truncated_successor(record) || has_same_partial_packet(record);
     const uint64_t lost_count = has_successor ? 0 : count_lost_packets(id, is_seen ? 0 : 1);
     const std::string loss = describe_loss(record, is_seen, lost_count);
     if (lost_count > 0) {
@@ -570,6 +571,14 @@ bool DirectoryIndex::has_named_successor(const FileRecord& record) const {
 bool DirectoryIndex::has_truncated_successor(const FileRecord& record) const {
   return record.seen.get_key() == 0 && record.tail.has_two_captures() &&
          std::ranges::count(ledger_.find_records(record.tail.first.key), State::kPresent, &FileRecord::state) > 0;
+}
+
+bool DirectoryIndex::has_same_partial_packet(const FileRecord& record) const {
+  return record.is_seen && record.is_truncated &&
+         std::ranges::any_of(ledger_.find_records(record.seen.get_key()), [&](const FileRecord* other) {
+           return other->state == State::kPresent && other->file_id == record.file_id && other->is_truncated &&
+                  other->has_unreadable_packet && other->seen.get_end() == record.seen.get_end();
+         });
 }
 
 uint64_t DirectoryIndex::count_lost_packets(uint64_t record_id, uint64_t unseen_count) {

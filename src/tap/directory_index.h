@@ -131,6 +131,8 @@ class DirectoryIndex {
   bool has_named_successor(const FileRecord& record) const;
   /// `record` has no packet because an old capture followed its first, and a file now starts with that packet.
   bool has_truncated_successor(const FileRecord& record) const;
+  /// `record`'s file still has the same whole records and a partial packet, which its present record sends or counts.
+  bool has_same_partial_packet(const FileRecord& record) const;
   /// Counts the record's packets that no compatible record has sent or counted, and `unseen_count` more.
   uint64_t count_lost_packets(uint64_t record_id, uint64_t unseen_count);
   /// With `may_grow`, an incomplete last record is not counted.

@@ -180,10 +180,12 @@ std::string InputSender::find_loss_of_released_input(const StreamOpened& opened)
   }
   std::optional<LastGeneration> last = options_.hint_store.load_last_generation();
   const uint32_t generation = last ? last->generation : opened.generation;
-  const auto is_sent_again = [&](const GenerationState& state) {
-    return state.generation > generation && !state.has_lost_data && state.position.stream_checksum == released.checksum;
+  // Without a record, the latest generation may be another input's.
+  const auto has_released_end = [&](const GenerationState& state) {
+    return (!last || state.generation > generation) && !state.has_lost_data &&
+           state.position.stream_checksum == released.checksum;
   };
-  if ((last && last->is_expired) || std::ranges::any_of(opened.generations, is_sent_again)) {
+  if ((last && last->is_expired) || std::ranges::any_of(opened.generations, has_released_end)) {
     return {};
   }
   const auto describe_loss = [](uint32_t lost) { return fmt::format("generation {} has lost accepted data", lost); };

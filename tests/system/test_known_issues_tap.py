@@ -26,6 +26,8 @@ from test_tap_directory import (
     overwrite_an_unread_cycle,
     overwrite_in_place,
     pause_within_last_packet,
+    send_edited_copy,
+    send_ring_from_within_a_cycle,
     write_backlog_of_two_writers,
 )
 from test_tap_identity import write_capture
@@ -170,41 +172,6 @@ def test_cycle_between_two_runs_whose_records_line_up_is_reported(cluster: Clust
     assert "at least 1 packets" in overwrite_an_unread_cycle(cluster, directory, b"").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="filling so few zeros looks like an overwrite")
-def test_pauses_within_a_packet_beyond_the_preallocation_count_no_drop(cluster: Cluster, directory: Path) -> None:
-    path, names = directory / "capture", make_names("query", 10)
-    content = build_cycle(0, names, b"x" * 1400)
-    path.write_bytes(content[:7900].ljust(8192, b"\0"))
-    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
-    wait_for_query(cluster, names[4])
-    overwrite_in_place(path, content[:8100])
-    # Each marker needs another listing.
-    for marker in make_names("marker", 3):
-        (directory / marker).write_bytes(build_capture([marker]))
-        wait_for_query(cluster, marker)
-    overwrite_in_place(path, content)
-    tap.terminate()
-    tap.wait(TIMEOUT_S)
-    assert read_delivery(cluster).dropped_count == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.2.0 did not record its last generation")
-def test_aborted_pipe_is_no_loss_of_a_released_directory(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
-    write_capture(directory, 0)
-    cluster.run("send", directory)
-    next((tmp_path / "state").rglob("last-*")).unlink()
-    tap = start_tap(cluster, "--stream", directory.name)
-    write_input(tap, build_capture(["pipe"]))
-    wait_for_query(cluster, "pipe")
-    accept_without_results(cluster, lambda: write_input(tap, build_records(["late"])))
-    tap.kill()
-    tap.wait()
-    cluster.run("stream", "abort", directory.name)
-    # This run reports the loss of the pipe, and deletes its spool.
-    cluster.run("send", directory, check=False)
-    assert cluster.run("send", directory, check=False).returncode == 0
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a ledger of version 0.2.0 has no last generation either")
 def test_loss_of_a_directory_without_its_last_generation(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
     names = write_capture(directory, 0)
@@ -215,3 +182,33 @@ def test_loss_of_a_directory_without_its_last_generation(cluster: Cluster, direc
     accept_without_results(cluster, lambda: cluster.run("send", directory))
     recover_from_loss_of_ingress(cluster)
     assert cluster.run("send", directory, check=False).returncode == ExitCode.UNAVAILABLE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an earlier time marks the old capture's rest")
+def test_ring_that_is_first_read_after_reordered_first_packets(cluster: Cluster, directory: Path) -> None:
+    names = send_ring_from_within_a_cycle(cluster, directory, [2, 0, 1, *range(3, 10)])
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change first counts as growth of the sent content")
+def test_copy_with_a_late_edit_counts_no_drop(cluster: Cluster, directory: Path) -> None:
+    exit_code = send_edited_copy(cluster, directory, b"query-100\0", b"edits-100\0")
+    assert (exit_code, read_delivery(cluster).dropped_count) == (0, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a writer that has begun to overwrite it looks the same")
+def test_copy_with_an_edited_first_time_is_sent(cluster: Cluster, directory: Path) -> None:
+    old_time, new_time = (time_s.to_bytes(4, "little") for time_s in (1_700_000_000, 1_699_999_999))
+    assert send_edited_copy(cluster, directory, old_time, new_time) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.2.0 did not record its last generation")
+def test_aborted_file_is_no_loss_of_an_expired_released_directory(
+    start_cluster: Callable[..., Cluster], directory: Path, tmp_path: Path
+) -> None:
+    cluster = send_and_expire_directory(start_cluster, directory)
+    next((tmp_path / "state").rglob("last-*")).unlink()
+    (tmp_path / "other").write_bytes(build_capture(["other"]))
+    accept_without_results(cluster, lambda: cluster.run("send", "--stream", directory.name, tmp_path / "other"))
+    cluster.run("stream", "abort", directory.name)
+    assert cluster.run("send", directory, check=False).returncode == 0

@@ -679,3 +679,55 @@ def test_growing_file_of_zero_payloads_is_read_once(cluster: Cluster, directory:
     with (directory / "0.pcap").open("ab") as file:
         file.write(content[-40_000:-10_000])
     assert count_read_bytes(names[-2]) - start_bytes < len(content) // 2
+
+
+def send_edited_copy(cluster: Cluster, directory: Path, old_bytes: bytes, new_bytes: bytes) -> int:
+    """Returns the exit status of the run that finds the copy, whose inode and size are those of a sent file."""
+    content = build_cycle(0, make_names("query", 200))
+    (directory / "capture").write_bytes(content)
+    cluster.run("send", directory)
+    (directory / "capture").write_bytes(content.replace(old_bytes, new_bytes, 1))
+    return cluster.run("send", directory, check=False).returncode
+
+
+def test_copy_with_an_early_edit_counts_no_drop(cluster: Cluster, directory: Path) -> None:
+    assert send_edited_copy(cluster, directory, b"query-10\0", b"edits-10\0") == 0
+    delivery = read_delivery(cluster)
+    assert (delivery.counts["edits-10"], delivery.dropped_count) == (1, 0)
+
+
+def send_ring_from_within_a_cycle(cluster: Cluster, directory: Path, time_offsets_s: list[int]) -> list[str]:
+    """The first run finds three packets of the new cycle, which has `time_offsets_s`. Returns the readable names."""
+    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 10)
+    path.write_bytes(build_cycle(0, old_names))
+    times_s = [1_700_001_000 + offset_s for offset_s in time_offsets_s]
+    for count in (3, 10):
+        overwrite_in_place(path, build_padded_capture(names[:count], times_s[:count], b""))
+        cluster.run("send", directory, check=False)
+    return old_names[3:] + names
+
+
+def test_ring_that_is_first_read_after_ordered_first_packets(cluster: Cluster, directory: Path) -> None:
+    names = send_ring_from_within_a_cycle(cluster, directory, list(range(10)))
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+@pytest.mark.parametrize("is_completed", [False, True])
+def test_pauses_within_a_packet_beyond_the_preallocation(cluster: Cluster, directory: Path, is_completed: bool) -> None:
+    path, names, markers = directory / "capture", make_names("query", 10), make_names("marker", 3)
+    content = build_cycle(0, names, b"x" * 1400)
+    path.write_bytes(content[:7900].ljust(8192, b"\0"))
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+    wait_for_query(cluster, names[4])
+    overwrite_in_place(path, content[:8100])
+    # Each marker needs another listing.
+    for marker in markers:
+        (directory / marker).write_bytes(build_capture([marker]))
+        wait_for_query(cluster, marker)
+    if is_completed:
+        overwrite_in_place(path, content)
+    else:
+        path.unlink()
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    check_delivery(cluster, names[: 10 if is_completed else 5] + markers, dropped_count=int(not is_completed))

@@ -508,3 +508,30 @@ def test_unwritable_last_generation_is_no_loss(cluster: Cluster, tmp_path: Path)
     tap.wait()
     assert send_through_pipe(cluster, ["next"])[0] == 0
     check_delivery(cluster, ["first", "next"])
+
+
+def test_aborted_pipe_is_no_loss_of_a_released_directory(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
+    write_capture(directory, 0)
+    cluster.run("send", directory)
+    # Version 0.2.0 did not record its last generation.
+    next((tmp_path / "state").rglob("last-*")).unlink()
+    tap = start_tap(cluster, "--stream", directory.name)
+    write_input(tap, build_capture(["pipe"]))
+    wait_for_query(cluster, "pipe")
+    accept_without_results(cluster, lambda: write_input(tap, build_records(["late"])))
+    assert finish_tap(tap)[0] == 0
+    cluster.run("stream", "abort", directory.name)
+    assert cluster.run("send", directory, check=False).returncode == 0
+
+
+def test_released_directory_reports_an_abort_of_its_own_generation(
+    cluster: Cluster, directory: Path, tmp_path: Path
+) -> None:
+    names = write_capture(directory, 0)
+    cluster.run("send", directory)
+    wait_for_query(cluster, names[-1])
+    write_capture(directory, 1)
+    accept_without_results(cluster, lambda: cluster.run("send", directory))
+    cluster.run("stream", "abort", directory.name)
+    next((tmp_path / "state").rglob("last-*")).unlink()
+    assert cluster.run("send", directory, check=False).returncode == ExitCode.UNAVAILABLE
