@@ -369,6 +369,68 @@ def test_input_that_ends_within_a_short_python_continuation(cluster: Cluster, tm
     check_delivery(cluster, [*names, "other"])
 
 
+@pytest.mark.parametrize("continuing_client", ["python", "send"])
+@pytest.mark.parametrize(("first_count", "second_count"), [(5, 20), (5, 500), (500, 520), (500, 1000)])
+def test_python_refuses_an_input_that_ends_in_the_head_of_a_continuation(
+    cluster: Cluster, tmp_path: Path, continuing_client: str, first_count: int, second_count: int
+) -> None:
+    names = make_names("query", second_count)
+    send_with_python(cluster, names[:first_count])
+    if continuing_client == "python":
+        send_with_python(cluster, names)
+    else:
+        assert send_from_other_host(cluster, tmp_path, names)[0] == 0
+    for count in (first_count + 1, first_count + 10):
+        with pytest.raises(eagerpipe.Error, match="longer input"):
+            send_with_python(cluster, names[:count])
+    send_with_python(cluster, names[:first_count])
+    check_delivery(cluster, names)
+
+
+@pytest.mark.parametrize("command", ["close", "abort"])
+def test_python_refuses_a_shorter_copy_of_an_ended_generation(cluster: Cluster, command: str) -> None:
+    names = make_names("query", 1000)
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "stdin") as tap:
+        tap.send_chunk(build_capture(names[:800]))
+    wait_for_query(cluster, names[799])
+    cluster.run("stream", command, "stdin")
+    for count in (3, 600):
+        with pytest.raises(eagerpipe.Error, match="longer input"):
+            send_with_python(cluster, names[:count])
+    send_with_python(cluster, names)
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+@pytest.mark.parametrize("command", ["close", "abort"])
+@pytest.mark.parametrize("client", ["python", "send"])
+def test_input_that_ends_before_a_generation_starts_is_sent(
+    cluster: Cluster, tmp_path: Path, command: str, client: str
+) -> None:
+    before, lost, after = (make_names(name, 100) for name in ("before", "lost", "after"))
+    tap = start_tap(cluster)
+    write_input(tap, build_capture(before))
+    wait_for_query(cluster, before[-1])
+    abort_with_loss(cluster, "stdin", lambda: write_until_released(tap, tmp_path, build_records(lost), 200))
+    wait_for_message(tap, "next generation")
+    write_until_released(tap, tmp_path, build_records(after), 300)
+    wait_for_query(cluster, after[-1])
+    tap.kill()
+    tap.wait()
+    cluster.run("stream", command, "stdin")
+    if client == "python":
+        send_with_python(cluster, before + lost)
+    else:
+        assert send_from_other_host(cluster, tmp_path, before + lost)[0] == 0
+    assert read_delivery(cluster).counts == dict.fromkeys(before + lost + after, 1)
+
+
+def test_python_sends_an_input_that_differs_at_the_first_packet_of_a_continuation(cluster: Cluster) -> None:
+    names = make_names("query", 1000)
+    for batch in (names[:500], names, [*names[:500], "other-500"]):
+        send_with_python(cluster, batch)
+    check_delivery(cluster, [*names, "other-500"])
+
+
 def test_spool_without_its_start_finds_a_python_continuation(cluster: Cluster, tmp_path: Path) -> None:
     names = make_names("query", 300)
     for count in (100, 300):

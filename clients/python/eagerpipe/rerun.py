@@ -94,7 +94,8 @@ def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> Accep
                 for first, byte_count in {(start, position.byte_count), (_Start(), end)}
                 if _compute_checksum(file, first, min(byte_count, HEAD_BYTES)) >> 32 == position.checksum >> 32
             ]
-            is_shorter |= end > size and not has_lost_data and (bool(ranges) or _has_equal_start(file, size, mapping))
+            has_equal_start = bool(ranges) or _has_equal_start(file, size, start, mapping)
+            is_shorter |= mapping.start_offset < size < end and has_equal_start
             checksums = {_compute_checksum(file, *bounds) for bounds in ranges if end <= size}
             ends_in_drop = position.checksum in map(_add_drop_to_checksum, checksums)
             if position.checksum not in checksums and not ends_in_drop:
@@ -141,11 +142,13 @@ def _follows_recovery(number: int, generations: list[Generation]) -> bool:
     return first_number > 0 and any(generation.number == first_number for generation in generations)
 
 
-def _has_equal_start(file: BinaryIO, size: int, mapping: InputMapping) -> bool:
-    """A file without a whole head can be compared only up to its first packet."""
+def _has_equal_start(file: BinaryIO, size: int, start: _Start, mapping: InputMapping) -> bool:
+    """A file without a whole head after `start` can be compared only up to the first packet."""
+    # A library describes the first packet of its generation, and `send` that of its input.
+    start = start if mapping.flags & _HAS_ONLY_FIRST_PACKET else _Start()
     return (
-        0 < mapping.first_packet_end <= size < HEAD_BYTES
-        and _compute_checksum(file, _Start(), mapping.first_packet_end) & 0xFFFFFFFF == mapping.first_packet_checksum
+        0 < mapping.first_packet_end <= len(start.preamble) + size - start.offset < HEAD_BYTES
+        and _compute_checksum(file, start, mapping.first_packet_end) & 0xFFFFFFFF == mapping.first_packet_checksum
     )
 
 
