@@ -35,12 +35,13 @@ SocketAddress require_address(const Address& address) {
   return resolved;
 }
 
-void add_connection(StreamSet& streams, FileDescriptor socket, const Address& address) {
+void add_connection(StreamSet& streams, FileDescriptor socket, const Address& address,
+                    const std::string& peer_host = "") {
   // Detects a peer that has vanished within about a minute.
   set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 15);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
-  streams.add_stream(format_address(address), InputReader(format_address(address), std::move(socket)));
+  streams.add_stream(format_address(address), InputReader(format_address(address), std::move(socket)), peer_host);
 }
 
 FileDescriptor connect_socket(const Address& address) {
@@ -76,12 +77,14 @@ void follow_connections(const LiveContext& context, const Address& address) {
 void accept_connections(const LiveContext& context, StreamSet& streams, const FileDescriptor& listener,
                         const Address& address, bool is_followed, size_t max_count) {
   while (streams.get_size() < max_count) {
-    FileDescriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    SocketAddress peer{.size = sizeof(peer.storage)};
+    FileDescriptor socket(
+        ::accept4(listener.get(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size, SOCK_CLOEXEC));
     if (!socket.is_valid()) {
       return;
     }
     if (is_followed || streams.get_size() == 0) {
-      add_connection(streams, std::move(socket), address);
+      add_connection(streams, std::move(socket), address, peer.to_address().host);
     } else {
       context.reporter.report_failure(
           {ExitCode::kBadInput, fmt::format("a connection to {} was closed unread: the limit is 1 without --follow",

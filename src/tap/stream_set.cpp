@@ -1,7 +1,6 @@
 #include "tap/stream_set.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include <fmt/core.h>
 
@@ -20,10 +19,15 @@ constexpr Duration kMaxActiveIdleTime = 2s;
 /// A capture whose first packet precedes its connection by more than this is an upload.
 constexpr Duration kMaxLiveStartDelay = 2s;
 
+bool has_input(const InputReader& reader) {
+  pollfd request{.fd = reader.get_descriptor(), .events = POLLIN};
+  return reader.has_buffered_input() || ::poll(&request, 1, 0) > 0;
+}
+
 }  // namespace
 
-void StreamSet::add_stream(const std::string& name, InputReader reader) {
-  streams_.push_back({name, std::move(reader), StreamCapture(context_.writer, kind_),
+void StreamSet::add_stream(const std::string& name, InputReader reader, const std::string& peer_host) {
+  streams_.push_back({name, std::move(reader), StreamCapture(context_.writer, kind_), peer_host,
                       std::chrono::system_clock::now().time_since_epoch()});
 }
 
@@ -85,21 +89,28 @@ void StreamSet::update_holds() {
   const TimePoint now = Clock::now();
   Duration earliest_time = Duration::max();
   Duration earliest_replay_time = Duration::max();
-  const auto is_active = [&](const Stream& stream) {
-    return stream.packet_time && (stream.is_held || now - stream.read_time < kMaxActiveIdleTime);
-  };
-  for (Stream& stream : streams_ | std::views::filter(is_active)) {
+  for (Stream& stream : streams_) {
+    stream.is_awaited = false;
+    if (!is_active(stream, now)) {
+      continue;
+    }
     earliest_time = std::min(earliest_time, *stream.packet_time);
     // Only the recent rate counts, so a sender that has caught up with its backlog soon holds nobody.
     stream.first_packet_time =
         std::max(stream.first_packet_time, *stream.packet_time - 2 * (now - stream.first_read_time));
-    if (*stream.packet_time - stream.first_packet_time >= 2 * (now - stream.first_read_time - kMaxActiveIdleTime)) {
+    if (is_catching_up(stream, now)) {
       earliest_replay_time = std::min(earliest_replay_time, *stream.packet_time);
     }
   }
-  for (Stream& stream : streams_ | std::views::filter(is_active)) {
-    const bool is_held =
+  for (Stream& stream : streams_) {
+    if (!is_active(stream, now)) {
+      continue;
+    }
+    bool is_held =
         !stream.capture.is_current() && *stream.packet_time - kMaxPacketTimeDifference > earliest_replay_time;
+    if (Stream* predecessor = is_held || stream.has_spooled_packet ? nullptr : find_predecessor(stream, now)) {
+      predecessor->is_awaited = is_held = true;
+    }
     if (std::exchange(stream.is_held, is_held)) {
       stream.read_time = stream.first_read_time = now;
     }
@@ -115,10 +126,35 @@ void StreamSet::update_holds() {
     }
     stream.capture.write_records();
     stream.packet_time = stream.capture.find_packet_time();
+    stream.has_spooled_packet = true;
   }
 }
 
+StreamSet::Stream* StreamSet::find_predecessor(const Stream& stream, TimePoint now) {
+  for (auto earlier = streams_.begin(); &*earlier != &stream; ++earlier) {
+    const bool may_be_closed = earlier->awaited_bytes <= kMaxBacklogBytes;
+    if (earlier->is_held || earlier->peer_host != stream.peer_host || earlier->packet_time > stream.packet_time ||
+        !may_be_closed) {
+      continue;
+    }
+    // A stream that may be live does not wait for bytes that have yet to arrive.
+    if ((stream.is_upload && is_active(*earlier, now) && is_catching_up(*earlier, now)) || has_input(earlier->reader)) {
+      return &*earlier;
+    }
+  }
+  return nullptr;
+}
+
+bool StreamSet::is_active(const Stream& stream, TimePoint now) {
+  return stream.packet_time && (stream.is_held || now - stream.read_time < kMaxActiveIdleTime);
+}
+
+bool StreamSet::is_catching_up(const Stream& stream, TimePoint now) {
+  return *stream.packet_time - stream.first_packet_time >= 2 * (now - stream.first_read_time - kMaxActiveIdleTime);
+}
+
 bool StreamSet::read_stream(Stream& stream) {
+  const uint64_t previous_raw_bytes = stream.reader.get_raw_bytes();
   std::optional<size_t> size;
   try {
     size = stream.reader.read_once(stream.capture.get_space(context_.writer.get_read_bytes()));
@@ -134,11 +170,13 @@ bool StreamSet::read_stream(Stream& stream) {
   }
   stream.capture.commit(size.value_or(0));
   stream.read_time = Clock::now();
+  stream.awaited_bytes += stream.is_awaited ? stream.reader.get_raw_bytes() - previous_raw_bytes : 0;
   if (!stream.packet_time) {
     stream.packet_time = stream.capture.find_packet_time();
     stream.first_packet_time = stream.packet_time.value_or(0s);
     stream.first_read_time = stream.read_time;
-    may_get_backlog_ |= stream.packet_time && *stream.packet_time < stream.open_wall_time - kMaxLiveStartDelay;
+    stream.is_upload = stream.packet_time && *stream.packet_time < stream.open_wall_time - kMaxLiveStartDelay;
+    may_get_backlog_ |= stream.is_upload;
     update_holds();
   }
   if (!stream.is_held) {

@@ -17,7 +17,7 @@ class StreamSet {
  public:
   StreamSet(const LiveContext& context, StreamCapture::Kind kind) : context_(context), kind_(kind) {}
 
-  void add_stream(const std::string& name, InputReader reader);
+  void add_stream(const std::string& name, InputReader reader, const std::string& peer_host = "");
   size_t get_size() const { return streams_.size(); }
   /// Waits briefly for input or for `listener`, and spools one read of each stream.
   void read_streams(int listener = -1);
@@ -30,6 +30,7 @@ class StreamSet {
     std::string name;
     InputReader reader;
     StreamCapture capture;
+    std::string peer_host;
     Duration open_wall_time{};
     SenderClock clock{};
     /// What was read before the request to stop.
@@ -39,7 +40,13 @@ class StreamSet {
     std::optional<Duration> packet_time{};
     Duration first_packet_time{};
     TimePoint first_read_time{};
+    /// Its first packet precedes its connection.
+    bool is_upload = false;
     bool is_held = false;
+    bool has_spooled_packet = false;
+    /// A later stream waits for its end, and the raw bytes that were read during such waits.
+    bool is_awaited = false;
+    uint64_t awaited_bytes = 0;
     /// It has ended in order, and its sender had nothing else to send.
     bool has_left = false;
   };
@@ -47,6 +54,12 @@ class StreamSet {
   /// The stream has one clock, so a later capture would end the flows of an earlier one. This holds a replay back while
   /// an earlier one is catching up. A live capture is never held, because its writer would drop packets.
   void update_holds();
+  /// A sender's close returns while the kernel still has its bytes, so its next connection overlaps that one. Returns
+  /// an earlier stream that `stream` may continue in this way and must wait for, or null.
+  Stream* find_predecessor(const Stream& stream, TimePoint now);
+  static bool is_active(const Stream& stream, TimePoint now);
+  /// Whether its packet time advances at least twice as fast as the clock, or it has only just started.
+  static bool is_catching_up(const Stream& stream, TimePoint now);
   /// Returns whether the stream has ended.
   bool read_stream(Stream& stream);
   void finish_stream(Stream& stream);

@@ -14,12 +14,13 @@ from numbered_packets import (
     build_capture,
     build_record,
     build_records,
+    check_ordered_delivery,
     make_names,
     read_delivery,
     wait_for_query,
 )
 from stream_results import SMALL_CLUSTER
-from test_tap_connections import open_connection, start_listener
+from test_tap_connections import open_connection, send_overlapping_uploads, start_listener
 from test_tap_directory import (
     build_cycle,
     follow_ring_from_within_a_cycle,
@@ -118,6 +119,11 @@ def test_replay_beside_a_live_connection_splits_no_flow(cluster: Cluster) -> Non
     tap.terminate()
     tap.wait(TIMEOUT_S)
     assert len(cluster.read_results(1, "--event-type", "flow")) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an idle connection, which blocks no other")
+def test_upload_whose_end_stalls_stays_in_order(cluster: Cluster) -> None:
+    check_ordered_delivery(cluster, send_overlapping_uploads(cluster, is_stalled=True))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a whole file can have the same bytes")

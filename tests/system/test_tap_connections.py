@@ -1,14 +1,24 @@
 """`send --listen --follow` with many or concurrent senders."""
 
+import select
 import socket
 import struct
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from conftest import TIMEOUT_S, Cluster, ExitCode, wait_until
-from numbered_packets import PCAP_HEADER, build_capture, build_record, check_delivery, make_names, wait_for_query
+from numbered_packets import (
+    PCAP_HEADER,
+    build_capture,
+    build_record,
+    check_delivery,
+    check_ordered_delivery,
+    make_names,
+    wait_for_query,
+)
 from stream_results import SMALL_CLUSTER
 from test_tap_recovery import Tap, finish_tap, start_tap, write_input
 
@@ -137,3 +147,71 @@ def test_connection_continues_after_a_corrupt_record(cluster: Cluster) -> None:
     tap.terminate()
     assert tap.wait(TIMEOUT_S) == ExitCode.BAD_INPUT
     check_delivery(cluster, ["before", "after"], dropped_count=1)
+
+
+def test_consecutive_uploads_stay_in_order(cluster: Cluster) -> None:
+    """`close` returns while the kernel still has the file, so the connections overlap."""
+    tap = start_listener(cluster)
+    names = make_names("upload".ljust(50, "x"), 40_000)
+    records = [build_record(name, 10**9 + index // 2000) for index, name in enumerate(names)]
+    for capture in [PCAP_HEADER + b"".join(records[index : index + 10_000]) for index in range(0, len(names), 10_000)]:
+        with open_connection(cluster) as connection:
+            connection.sendall(capture)
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    check_ordered_delivery(cluster, names)
+
+
+def send_overlapping_uploads(cluster: Cluster, is_stalled: bool) -> list[str]:
+    """The end of the first file arrives after the second file, as over a network. Returns the queries."""
+    tap = start_listener(cluster)
+    with open_connection(cluster) as first:
+        first.sendall(PCAP_HEADER + build_record("start", 10**9))
+        with open_connection(cluster) as second:
+            second.sendall(PCAP_HEADER + build_record("next", 10**9 + 5))
+        if is_stalled:
+            wait_for_query(cluster, "next")
+        time.sleep(0.2)
+        first.sendall(build_record("end", 10**9 + 4))
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    return ["start", "end", "next"]
+
+
+def test_upload_waits_for_the_end_of_the_previous_one(cluster: Cluster) -> None:
+    check_ordered_delivery(cluster, send_overlapping_uploads(cluster, is_stalled=False))
+
+
+@pytest.mark.parametrize("record_count", [0, 1, 2000], ids=["idle", "slow", "endless"])
+def test_open_connection_does_not_block_a_later_upload(cluster: Cluster, record_count: int) -> None:
+    start_listener(cluster)
+    with open_connection(cluster) as first, ThreadPoolExecutor() as executor:
+        first.sendall(PCAP_HEADER + build_record("first", 10**9))
+        # An unknown IP version gives no event for each packet.
+        records = (struct.pack("<4I", 10**9, 0, 100, 100) + bytes([1] * 100)) * record_count
+        with open_connection(cluster) as second:
+            second.sendall(PCAP_HEADER + build_record("second", 10**9 + 5))
+            second.shutdown(socket.SHUT_WR)
+            second.settimeout(TIMEOUT_S)
+            reply = executor.submit(second.recv, 1)
+            while not reply.done():
+                first.sendall(records)
+                time.sleep(0.001 if record_count < 2000 else 0)
+            assert reply.result() == b""
+
+
+@pytest.mark.parametrize("is_live", [False, True], ids=["other_host", "live"])
+def test_concurrent_sender_does_not_wait_for_an_upload(cluster: Cluster, is_live: bool) -> None:
+    start_listener(cluster)
+    with open_connection(cluster) as first, socket.socket() as second:
+        time_s = round(time.time()) + 1 if is_live else 10**9
+        first.sendall(PCAP_HEADER + build_record("upload", time_s - 19))
+        second.bind((first.getsockname()[0] if is_live else get_address(cluster)[0], 0))
+        second.connect(get_address(cluster))
+        second.sendall(PCAP_HEADER + build_record("concurrent", time_s))
+        second.shutdown(socket.SHUT_WR)
+        for age_s in range(18, 0, -1):
+            first.sendall(build_record("upload", time_s - age_s))
+            if select.select([second], [], [], 0.3)[0]:
+                return
+    pytest.fail("the tap has not closed the second connection while the upload was catching up")
