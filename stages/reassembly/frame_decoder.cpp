@@ -54,13 +54,11 @@ NextLayer parse_header(uint16_t type, PacketBytes bytes, const DecodedPacket& pa
 
 /// Weighs the evidence that `bytes` are an IP packet; 0 if there is none.
 int score_ip_packet(PacketBytes bytes) {
-  // Padding, a frame check sequence, or a tap's trailer.
-  constexpr size_t kMaxTrailerBytes = 32;
   const int version = has_bytes(bytes, 20) ? bytes[0] >> 4 : 0;
   if (version != 6 && (version != 4 || bytes[0] < 0x45)) {
     return 0;
   }
-  const size_t total_bytes = version == 4 ? load16(bytes, 2) : 40 + load16(bytes, 4);
+  const size_t total_bytes = get_ip_packet_size(bytes);
   const uint8_t protocol = bytes[version == 4 ? 9 : 6];
   uint32_t sum = 0;
   for (size_t index = 0; version == 4 && index < size_t{4} * (bytes[0] & 0x0f) && has_bytes(bytes, index + 2);

@@ -9,6 +9,9 @@ namespace eagerpipe::packet_layers {
 /// Bounds the recursion. Real mirrors nest two or three tunnels.
 inline constexpr uint8_t kMaxTunnelDepth = 16;
 
+/// After an IP packet: padding, a frame check sequence, or a tap's trailer.
+inline constexpr size_t kMaxTrailerBytes = 32;
+
 inline constexpr uint16_t kLinkEthernet = 1;
 
 /// The kinds of payload that more than one layer can announce.
@@ -38,6 +41,11 @@ inline uint16_t load16(PacketBytes bytes, size_t index) {
 }
 inline uint32_t load32(PacketBytes bytes, size_t index) {
   return load_big_endian<uint32_t>(&bytes.get_captured()[index]);
+}
+
+/// The size that the IPv4 or IPv6 header at the start of `bytes` declares.
+inline size_t get_ip_packet_size(PacketBytes bytes) {
+  return bytes[0] >> 4 == 4 ? load16(bytes, 2) : 40 + load16(bytes, 4);
 }
 
 /// Maps the next protocol field that VXLAN-GPE and NSH share.

@@ -428,17 +428,24 @@ bool choose_start(Flow& flow, Direction direction, const DecodedPacket& packet) 
 
 void record_reset(Flow& flow, Direction direction, const DecodedPacket& packet) {
   const TcpDirection& tcp = flow.tcp[direction];
+  // A RST that answers a segment has that segment's acknowledgment number, which can be a window behind.
+  const int64_t distance = get_unwrapped_distance(flow, direction, packet.sequence_number);
+  const int64_t lead_bytes = std::max<int64_t>(tcp.sent.lead_bytes, tcp.acknowledged.lead_bytes);
+  const bool is_in_window = distance >= -kMaxSequenceDistance && distance <= lead_bytes + kUnscaledWindowBytes;
+  // A connecting client resets the segments of an earlier connection on its ports (RFC 9293, section 3.5.1).
+  const bool may_be_connecting = direction == kToServer && flow.tcp[kToClient].is_started == 0 &&
+                                 (flow.counters.directions[direction].tcp_flags & (kSyn | kPsh | kFin)) == kSyn;
+  if (may_be_connecting && tcp.is_started != 0 &&
+      (!is_in_window || precedes_syn(flow, direction, packet.sequence_number))) {
+    return;
+  }
   if (TcpDirection& peer = flow.tcp[get_opposite(direction)]; peer.is_started == 0 && (packet.tcp_flags & kAck) != 0) {
     peer.base_sequence = packet.acknowledgment_number;
     if (tcp.is_started == 0 && is_refusal(packet)) {
       flow.ensure_extension().syn_acknowledgment_number = packet.acknowledgment_number;
     }
   }
-  // A RST that answers a segment has that segment's acknowledgment number, which can be a window behind.
-  const int64_t distance = get_unwrapped_distance(flow, direction, packet.sequence_number);
-  const int64_t lead_bytes = std::max<int64_t>(tcp.sent.lead_bytes, tcp.acknowledged.lead_bytes);
-  if (tcp.is_started == 0 || flow.tcp[get_opposite(direction)].is_started == 0 ||
-      (distance >= -kMaxSequenceDistance && distance <= lead_bytes + kUnscaledWindowBytes)) {
+  if (tcp.is_started == 0 || flow.tcp[get_opposite(direction)].is_started == 0 || is_in_window) {
     flow.is_reset = 1;
     flow.tcp[kToServer].has_data_after_reset = flow.tcp[kToClient].has_data_after_reset = 0;
   }

@@ -36,6 +36,9 @@ enum UdpPort : uint16_t {
   kCiscoVxlanPort = 48879,
 };
 
+/// Lower ports are the system ports of RFC 6335.
+constexpr uint16_t kMinUserPort = 1024;
+
 /// The decoders below may read this many bytes unchecked. Every tunnel header has at least an IP header after it.
 constexpr size_t kMinTunnelBytes = 16;
 
@@ -126,7 +129,8 @@ DecodeStatus decode_vxlan(PacketBytes bytes, DecodedPacket& packet) {
   if ((bytes[0] & 0x08) == 0) {
     return kDecoded;
   }
-  const bool has_next_protocol = packet.destination_port == kVxlanGpePort && bytes[3] != 0;
+  // The port may be a client's by chance. Without an EtherType, only the reserved bytes show that it is not.
+  const bool has_next_protocol = packet.destination_port == kVxlanGpePort && load16(bytes, 1) == 0 && bytes[3] != 0;
   const uint16_t type = has_next_protocol ? convert_next_protocol(bytes[3]) : uint16_t{kEtherBridged};
   return enter_tunnel(TunnelType::kVxlan, load32(bytes, 4) >> 8, type, bytes, 8, packet);
 }
@@ -174,7 +178,12 @@ DecodeStatus decode_l2tp(PacketBytes bytes, DecodedPacket& packet) {
   if (type_and_version != 2) {
     return type_and_version == 3 ? decode_l2tpv3_session(bytes.skip(4), packet) : kDecoded;
   }
-  const size_t ids_index = (flags & 0x4000) != 0 ? 4 : 2;
+  const bool has_length = (flags & 0x4000) != 0;
+  // QUIC always has that flag. The tolerance is for a sender that omits the header from the length.
+  if (has_length && std::abs(load16(bytes, 2) - static_cast<int64_t>(bytes.get_size())) > int64_t{kMaxTrailerBytes}) {
+    return kDecoded;
+  }
+  const size_t ids_index = has_length ? 4 : 2;
   size_t header_bytes = ids_index + ((flags & 0x0800) != 0 ? 8 : 4);
   header_bytes += (flags & 0x0200) != 0 ? 2 + load16(bytes, header_bytes) : 0;
   return enter_tunnel(TunnelType::kL2tp, load32(bytes, ids_index), kEtherPpp, bytes, header_bytes, packet);
@@ -194,10 +203,19 @@ DecodeStatus enter_unmarked_tunnel(TunnelType tunnel_type, uint32_t tunnel_id, u
                                    size_t header_bytes, DecodedPacket& packet) {
   DecodedPacket inner = packet;
   const DecodeStatus status = enter_tunnel(tunnel_type, tunnel_id, ether_type, bytes, header_bytes, inner);
-  const bool is_plausible =
-      (inner.protocol == kTcp || inner.protocol == kUdp || inner.protocol == kIcmp || inner.protocol == kIcmpv6) &&
-      inner.payload.get_missing_bytes() <= bytes.get_missing_bytes();
-  if (!is_plausible) {
+  const bool has_common_protocol =
+      inner.protocol == kTcp || inner.protocol == kUdp || inner.protocol == kIcmp || inner.protocol == kIcmpv6;
+  if (inner.tunnel_depth == packet.tunnel_depth || !has_common_protocol) {
+    return kDecoded;
+  }
+  const uint8_t* ip_header = inner.addresses - (inner.ip_version == 4 ? 12 : 8);
+  const PacketBytes ip_bytes = bytes.skip(ip_header - bytes.get_captured().data());
+  // Encrypted bytes fit each permitted size by chance. An EtherType is evidence enough, and a server's port is against
+  // it.
+  const bool has_server_port = std::min(packet.source_port, packet.destination_port) < kMinUserPort;
+  const size_t max_trailer_bytes = ether_type == kEtherBridged ? SIZE_MAX : has_server_port ? 0 : kMaxTrailerBytes;
+  if (const size_t size = get_ip_packet_size(ip_bytes);
+      size > ip_bytes.get_size() || ip_bytes.get_size() - size > max_trailer_bytes) {
     return kDecoded;
   }
   packet = inner;

@@ -1,3 +1,5 @@
+#include <random>
+
 #include <gmock/gmock.h>
 
 #include "tests/reassembly/reassembly_report.h"
@@ -201,6 +203,49 @@ TEST(Encapsulation, KeepsOtherTrafficOnTunnelPortAsUdp) {
   const std::string payload(60, '\x08');
   const auto report = reassemble(PcapBuilder().add(make_frame(wrap_in_udp(4789, payload))).bytes);
   EXPECT_EQ(report.flows.at(0).payloads[kToServer], payload);
+}
+
+TEST(Encapsulation, KeepsQuicToAClientOnATunnelPortAsUdp) {
+  std::mt19937 random(1);
+  std::string payload(1200, 0);
+  for (const uint16_t port : {3544, 4341, 4790, 6635, 7932, 30030}) {
+    PcapBuilder pcap;
+    for (int index = 0; index < 20'000; ++index) {
+      std::generate_n(payload.begin(), 100, std::ref(random));
+      payload[0] = static_cast<char>(0x40 | (payload[0] & 0x3f));
+      pcap.add(make_frame(make_ipv4(kUdp, make_udp(443, port, payload))));
+    }
+    EXPECT_EQ(reassemble(pcap.bytes).flows.size(), 1) << port;
+  }
+}
+
+TEST(Encapsulation, RequiresAFittingLengthInAnUnmarkedTunnel) {
+  const auto get_tunnel_type = [](uint16_t source_port, uint16_t port, const std::string& payload) {
+    const std::string frame = make_frame(make_ipv4(kUdp, make_udp(source_port, port, payload)));
+    return reassemble(PcapBuilder().add(frame).bytes).flows.at(0).identity.tunnel_type;
+  };
+  using enum TunnelType;
+  for (const std::string& packet : {make_inner_packet(), make_ipv6(kIcmpv6, encode32(0x80000000) + "echo")}) {
+    const std::string payload = make_zeros(8) + packet;
+    EXPECT_EQ(get_tunnel_type(443, 4341, payload), kLisp);
+    EXPECT_EQ(get_tunnel_type(443, 4341, payload + make_zeros(1)), kNone);
+    EXPECT_EQ(get_tunnel_type(50000, 4341, payload + make_zeros(32)), kLisp);
+    EXPECT_EQ(get_tunnel_type(50000, 4341, payload + make_zeros(33)), kNone);
+    EXPECT_EQ(get_tunnel_type(50000, 4341, payload.substr(0, payload.size() - 1)), kNone);
+  }
+  EXPECT_EQ(get_tunnel_type(443, 7932, make_zeros(12) + make_inner_frame() + make_zeros(100)), kHpErm);
+}
+
+TEST(Encapsulation, KeepsL2tpWithAWrongLengthAsUdp) {
+  const std::string payload = encode16(0x4002) + encode16(30'000) + encode32(7) + encode8(0x21) + make_inner_packet();
+  const auto report = reassemble(PcapBuilder().add(make_frame(wrap_in_udp(1701, payload))).bytes);
+  EXPECT_EQ(report.flows.at(0).payloads[kToServer], payload);
+}
+
+TEST(Encapsulation, DecodesAnUnmarkedTunnelThatTheSnapshotLengthCuts) {
+  const std::string frame = make_frame(wrap_in_udp(4341, make_zeros(8) + make_inner_packet()));
+  const auto report = reassemble(PcapBuilder().add(frame, frame.size() - 2).bytes);
+  EXPECT_EQ(report.flows.at(0).identity.tunnel_type, TunnelType::kLisp);
 }
 
 TEST(Encapsulation, StopsAtNestingLimit) {

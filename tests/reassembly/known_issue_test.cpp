@@ -72,6 +72,20 @@ TEST(KnownIssue, RefusalBeforeTheFormerServersSynIsOfItsFlow) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_counts, expected), "{ 10, 1 }");
 }
 
+// A switch may choose that source port, and a mirror may cut the inner packet.
+TEST(KnownIssue, EncryptedDatagramThatLooksLikeVxlanStaysInItsFlow) {
+  const std::string payload =
+      encode32(0x4b1d77e2) + encode32(0x90c3a55f) + make_udp_frame(std::string(9000, 'x')).substr(0, 1200);
+  const auto count_flows = [&](uint16_t client_port) {
+    return list_packet_counts({make_frame(make_ipv4(kUdp, make_udp(443, client_port, std::string(1200, 'C')))),
+                               make_frame(make_ipv4(kUdp, make_udp(443, client_port, payload)))})
+        .size();
+  };
+  EXPECT_EQ(count_flows(40000), 1);
+  const size_t flow_count = count_flows(4789);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow_count, 1), "flow_count");
+}
+
 TEST(KnownIssue, AlignedCutWithoutAPauseCostsNoPacketOfTheNextFile) {
   PcapBuilder next;
   const std::string next_start = next.add(make_udp_frame("a", 41000)).bytes;

@@ -88,6 +88,44 @@ TEST(PortReuse, ResetFromTheSenderOfTheSynIsNoRefusal) {
   }
 }
 
+// RFC 9293, figure 9: the server still has an earlier connection, and the client resets that one.
+TEST(PortReuse, ResetOfAnEarlierConnectionDoesNotSplitTheHandshake) {
+  for (const uint32_t old_number : {2'000'000'000U, 3'000'000'000U, 900'000U, 1'200'000U}) {
+    const std::string challenge = make_tcp_frame(kToClient, kAck, 77, "", old_number);
+    const std::string reset = make_tcp_frame(kToServer, kRst, old_number);
+    const std::string abort = make_tcp_frame(kToServer, kRst | kAck, old_number, "", 77);
+    const std::vector<std::string> connection = Connection(1'000'000, 500'000'000).exchange_messages().frames;
+    const std::vector<std::vector<std::string>> prefixes{{challenge, reset, connection[0]},
+                                                         {reset, connection[0]},
+                                                         {abort, connection[0]},
+                                                         {reset, connection[1], connection[0]}};
+    for (size_t index = 0; index < prefixes.size(); ++index) {
+      SCOPED_TRACE(::testing::Message() << "old_number " << old_number << ", index " << index);
+      std::vector<std::string> frames = connection;
+      frames.insert(frames.begin() + 1, prefixes[index].begin(), prefixes[index].end());
+      EXPECT_THAT(list_packet_counts(frames), ElementsAre(frames.size()));
+      EXPECT_THAT(describe_flows(reassemble_frames(frames)), ElementsAre("ask|reply|0"));
+    }
+  }
+}
+
+TEST(PortReuse, AnotherSynAfterAnIgnoredResetIsANewFlow) {
+  for (const uint8_t flags : std::array<uint8_t, 2>{kRst, kRst | kAck}) {
+    Connection attempt;
+    attempt.frames = {attempt.frames[0], make_tcp_frame(kToServer, flags, 2'000'000'000, "", 77)};
+    const auto frames = join_connections(attempt, Connection(6000, 14'000).exchange_messages(), 0);
+    EXPECT_THAT(list_packet_counts(frames), ElementsAre(2, frames.size() - 2));
+  }
+}
+
+TEST(PortReuse, ResetAfterTheSynClosesAOneWayFlow) {
+  const std::string syn = make_tcp_frame(kToServer, kSyn, 1000);
+  EXPECT_THAT(list_packet_counts({syn, make_tcp_frame(kToServer, kRst, 1001), syn}), ElementsAre(2, 1));
+  EXPECT_THAT(list_packet_counts({syn, make_tcp_frame(kToServer, kPsh | kAck, 1001, "ask", 9001),
+                                  make_tcp_frame(kToServer, kRst, 900'000), syn}),
+              ElementsAre(3, 1));
+}
+
 TEST(PortReuse, LossAfterTheSynStartsNoFlow) {
   const std::vector<std::string> frames{make_tcp_frame(kToServer, kSyn, 1000),
                                         make_tcp_frame(kToServer, kAck, 6001, "x", 9001),
