@@ -85,7 +85,7 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
     chunk.dropped_packet_count += header->dropped_packet_count;
     chunk.time_ns = header->time_ns;
     chunk.is_last = header->is_last != 0;
-    chunk.is_input_damaged = header->is_input_damaged != 0;
+    chunk.is_input_damaged = header->flags == FragmentHeader::kDamagedInputFlag;
     if (!is_whole_chunk || chunk.is_last || chunk.time_ns != 0) {
       break;
     }

@@ -12,6 +12,9 @@ namespace eagerpipe {
 
 /// Its layout is stored data.
 struct FragmentHeader {
+  /// See ChunkInfo::is_input_damaged.
+  static constexpr uint8_t kDamagedInputFlag = 2;
+
   /// That of the segment. It is random, so that a search after damage cannot take captured bytes for a header.
   uint64_t magic = 0;
   InputPosition start;
@@ -21,7 +24,8 @@ struct FragmentHeader {
   uint32_t preamble_bytes = 0;
   uint32_t data_bytes = 0;
   uint8_t is_last = 0;
-  uint8_t is_input_damaged = 0;
+  /// kDamagedInputFlag or 0. Version 0.2.0 stored 0 or 1.
+  uint8_t flags = 0;
   uint16_t format_version = 2;
   /// CRC-32C of the preamble and the bytes.
   uint32_t data_crc = 0;

@@ -75,7 +75,7 @@ void SpoolWriter::advance_time(int64_t time_ns) {
 
 void SpoolWriter::finish(bool is_required) {
   if (is_required || !state_.end.has_ended) {
-    append({.is_last = 1, .is_input_damaged = is_input_damaged_});
+    append({.is_last = 1, .flags = is_input_damaged_ ? FragmentHeader::kDamagedInputFlag : uint8_t{0}});
     state_.preamble.clear();
   }
   publish();

@@ -192,6 +192,26 @@ TEST_F(SpoolTest, CountsAnUnknownLossAfterAReboot) {
   EXPECT_EQ(content.dropped_packet_count, 1);
 }
 
+TEST_F(SpoolTest, NumberedFragmentOfVersion020IsNoDamagedInput) {
+  FragmentHeader header{.end = {.index = 1}, .is_last = 1};
+  // That version's `is_numbered` is the byte after `is_last`.
+  reinterpret_cast<uint8_t*>(&header)[offsetof(FragmentHeader, is_last) + 1] = 1;
+  open_spool()->append(header, {}, {});
+  const InputChunk chunk = open_spool()->read_chunk().value();
+  EXPECT_TRUE(chunk.is_last);
+  EXPECT_FALSE(chunk.is_input_damaged);
+}
+
+TEST_F(SpoolTest, RecoversTheMarkOfDamagedInput) {
+  {
+    const auto spool = open_spool();
+    SpoolWriter writer(*spool, {}, 1s);
+    writer.mark_input_as_damaged();
+    writer.finish(true);
+  }
+  EXPECT_TRUE(open_spool()->read_chunk().value().is_input_damaged);
+}
+
 TEST_F(SpoolTest, DiscardsFragmentsAfterTheCommit) {
   append_fragments(*open_spool(Spool::Commit{}), 0, 8);
   const auto spool = open_spool(Spool::Commit{make_position(2)});
