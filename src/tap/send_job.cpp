@@ -82,9 +82,7 @@ std::optional<Error> SendJob::run() {
 bool SendJob::wait_for_credential() {
   for (bool is_last_attempt = false; !is_last_attempt;) {
     std::this_thread::sleep_for(kProgressInterval);
-    // A stopping directory input may wait for space without end, and its files are not lost.
-    is_last_attempt =
-        !is_input_running() || (context_.is_stopping && std::ranges::any_of(streams_, &SendStream::is_spool_full));
+    is_last_attempt = std::ranges::none_of(streams_, &SendStream::can_input_continue);
     if (load_other_credential()) {
       return true;
     }

@@ -283,6 +283,14 @@ bool SendStream::expects_input() const {
   return is_input_running() || (is_waiting && input_.live_input->kind != LiveInput::Kind::kDirectory);
 }
 
+bool SendStream::can_input_continue() const {
+  if (!is_input_running() || !context_.is_stopping) {
+    return is_input_running();
+  }
+  // A directory's files are not lost. Other input takes its backlog beyond the spool's limit.
+  return input_.live_input->is_directory() ? !is_spool_full() : !thread_->get_spool().is_file_system_full();
+}
+
 std::string SendStream::describe_wait() const {
   if (has_ended_) {
     return {};

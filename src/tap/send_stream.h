@@ -74,6 +74,8 @@ class SendStream {
   /// The input is running, or is followed or continuous and waits to start.
   bool expects_input() const;
   bool is_spool_full() const { return thread_ != nullptr && thread_->get_spool().is_full(); }
+  /// The input is running, and after a signal it is not waiting for space that only the cluster can free.
+  bool can_input_continue() const;
   /// What the stream waits for; empty if nothing.
   std::string describe_wait() const;
   bool is_stalled() const { return sender_ != nullptr && sender_->is_stalled(); }

@@ -280,7 +280,7 @@ bool Spool::has_space(uint64_t size) const {
   return used_bytes_ + size <= settings_.limit_bytes || progress_.released.index == appended_.index;
 }
 
-void Spool::wait_for_release(Duration timeout) {
+void Spool::wait_for_release(Duration timeout, bool is_file_system_full) {
   std::unique_lock lock(mutex_);
   if (is_closed_) {
     throw SpoolClosedError();
@@ -291,6 +291,7 @@ void Spool::wait_for_release(Duration timeout) {
     return;
   }
   is_writer_waiting_ = true;
+  is_file_system_full_ = is_file_system_full;
   notify_();
   space_released_.wait_for(lock, timeout);
 }
@@ -405,6 +406,11 @@ bool Spool::is_exhausted() const {
 bool Spool::is_full() const {
   const std::scoped_lock lock(mutex_);
   return is_writer_waiting_;
+}
+
+bool Spool::is_file_system_full() const {
+  const std::scoped_lock lock(mutex_);
+  return is_writer_waiting_ && is_file_system_full_;
 }
 
 bool Spool::is_rest_new() const {

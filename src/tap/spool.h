@@ -87,8 +87,8 @@ class Spool final : public PendingSource {
   void finish_writing();
   /// Whether `size` more bytes stay within the limit. They always fit if all is released.
   bool has_space(uint64_t size) const;
-  /// Waits until something is released. The spool is full meanwhile.
-  void wait_for_release(Duration timeout);
+  /// Waits until something is released. The spool is full meanwhile, by its limit or else by its file system.
+  void wait_for_release(Duration timeout, bool is_file_system_full = false);
 
   /// Makes the fragments and the positions durable.
   void synchronize();
@@ -97,6 +97,8 @@ class Spool final : public PendingSource {
   /// Ends the notifications, and makes append and wait_for_release throw.
   void close();
   bool has_published_fragments() const;
+  /// The writer waits after a NoSpaceError.
+  bool is_file_system_full() const;
   const std::filesystem::path& get_directory() const { return directory_; }
   const Settings& get_settings() const { return settings_; }
 
@@ -168,6 +170,8 @@ class Spool final : public PendingSource {
   bool is_writing_ = false;
   bool is_closed_ = false;
   bool is_writer_waiting_ = false;
+  /// The cause of the writer's last wait.
+  bool is_file_system_full_ = false;
   Progress progress_;
   std::deque<SpoolSegment> segments_;
   uint64_t used_bytes_ = 0;

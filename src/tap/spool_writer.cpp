@@ -125,7 +125,7 @@ void SpoolWriter::wait_for_file_system(const NoSpaceError& error) {
   if (!std::exchange(has_reported_full_file_system_, true)) {
     Reporter::print_notice(fmt::format("{}; the input is read only as space becomes free", error.what()));
   }
-  spool_.wait_for_release(kMaxWait);
+  spool_.wait_for_release(kMaxWait, true);
 }
 
 int SpoolWriter::run_timers() {

@@ -6,6 +6,7 @@ import select
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import time
 import tomllib
@@ -69,6 +70,11 @@ def list_segments(tmp_path: Path, name: str) -> list[Path]:
 def issue_credential(cluster: Cluster, path: Path) -> Path:
     path.write_text(cluster.run("credential", "issue", "--kind", "tap", "--tenant", "acme").stdout)
     return path
+
+
+def revoke_credential(cluster: Cluster, client: Path, tap: Tap) -> None:
+    cluster.run("credential", "revoke", tomllib.loads(client.read_text())["credentials"]["tap"])
+    wait_for_message(tap, "input is spooled until")
 
 
 def leave_spool(cluster: Cluster, tmp_path: Path, batches: list[list[str]], client: Path | None = None) -> None:
@@ -148,14 +154,75 @@ def test_revoked_tap_spools_until_its_file_has_a_new_credential(cluster: Cluster
     tap = start_tap(cluster, client=client)
     write_input(tap, build_capture(["before"]))
     wait_for_query(cluster, "before")
-    cluster.run("credential", "revoke", tomllib.loads(client.read_text())["credentials"]["tap"])
-    wait_for_message(tap, "input is spooled until")
+    revoke_credential(cluster, client, tap)
     write_input(tap, build_records(["during"]))
     issue_credential(cluster, client)
     wait_for_query(cluster, "during")
     assert finish_tap(tap)[0] == 0
     check_delivery(cluster, ["before", "during"])
     assert {event["generation"] for event in cluster.read_results(1, "--all-tenants")} == {0}
+
+
+@pytest.mark.parametrize("backlog_count", [0, 1500])
+def test_revoked_tap_with_a_full_spool_ends_its_input(cluster: Cluster, tmp_path: Path, backlog_count: int) -> None:
+    """Without a backlog, the spool stays full during the signal's grace period."""
+    client = issue_credential(cluster, tmp_path / "tap.toml")
+    tap = start_tap(cluster, "--spool-bytes", 65_536, client=client)
+    write_input(tap, build_capture(["before"]))
+    wait_for_query(cluster, "before")
+    revoke_credential(cluster, client, tap)
+    frame = b"large".ljust(65_000, b"x")
+    write_input(tap, build_record("before")[:8] + struct.pack("<II", len(frame), len(frame)) + frame)
+    wait_until(lambda: list_segments(tmp_path, "large"), "the spool is full")
+    names = make_names("backlog", backlog_count)
+    write_input(tap, build_records(names))
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == ExitCode.ACCESS_DENIED
+    tap = start_tap(cluster, client=issue_credential(cluster, client))
+    write_input(tap, PCAP_HEADER)
+    assert finish_tap(tap) == (0, "")
+    check_delivery(cluster, ["before", *names])
+
+
+def test_full_directory_spool_does_not_interrupt_a_revoked_pipe(cluster: Cluster, tmp_path: Path) -> None:
+    client = issue_credential(cluster, tmp_path / "tap.toml")
+    (directory := tmp_path / "captures").mkdir()
+    tap = start_tap(cluster, "--spool-bytes", 65_536, "--follow", directory, client=client)
+    write_input(tap, build_capture(["before"]))
+    wait_for_query(cluster, "before")
+    revoke_credential(cluster, client, tap)
+    names = make_names("file", 3000)
+    (directory / "capture").write_bytes(build_capture(names))
+    write_input(tap, build_records(["during"]))
+    wait_until(lambda: list_segments(tmp_path, names[0]), "the file is being spooled")
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == ExitCode.ACCESS_DENIED
+    issue_credential(cluster, client)
+    tap = start_tap(cluster, directory, client=client)
+    write_input(tap, PCAP_HEADER)
+    assert finish_tap(tap) == (0, "")
+    check_delivery(cluster, ["before", "during", *names])
+
+
+@needs_root
+def test_signal_ends_a_revoked_tap_whose_file_system_is_full(cluster: Cluster, tmp_path: Path) -> None:
+    if subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
+        pytest.skip("mount namespaces are not permitted")
+    client = issue_credential(cluster, tmp_path / "tap.toml")
+    (tmp_path / "spool").mkdir()
+    # The mount is private to the tap.
+    script = 'mount -t tmpfs -o size=64k spool spool && exec "$@"'
+    arguments = ["send", "--cluster", str(client), "--spool-directory", "spool", "-"]
+    command = ["unshare", "--mount", "sh", "-c", script, "sh", str(PROGRAM), *arguments]
+    tap = subprocess.Popen(command, cwd=tmp_path, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+    cluster.background_processes.append(tap)
+    write_input(tap, build_capture(["before"]))
+    wait_for_query(cluster, "before")
+    revoke_credential(cluster, client, tap)
+    write_input(tap, build_records(make_names("query", 1500)))
+    wait_for_message(tap, "only as space becomes free")
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == ExitCode.ACCESS_DENIED
 
 
 def test_credential_that_is_rotated_before_the_first_contact(cluster: Cluster, tmp_path: Path) -> None:
