@@ -301,6 +301,7 @@ PrefixVerifier::Verdict PrefixVerifier::finish() const {
       return Verdict::kComplete;
     }
   }
+  // A generation that has lost data counts too, because its position is the end of what it has delivered.
   const bool is_shorter = has_candidate([this](const Generation& generation) {
     const bool starts_later = generation.hint && static_cast<int64_t>(generation.hint->mapping.offset_difference +
                                                                       preamble_bytes_ - end_.offset) >= 0;
@@ -308,7 +309,7 @@ PrefixVerifier::Verdict PrefixVerifier::finish() const {
     const bool has_equal_start =
         end_.offset >= kStreamHeadBytes || generation.has_equal_first_packet || generation.has_continued_packet ||
         (has_compared_first_packet_ && generation.hint && generation.hint->mapping.first_packet_end > 0);
-    return has_equal_start && !generation.has_lost_data && !starts_later &&
+    return has_equal_start && !starts_later &&
            (!generation.is_excluded || generation.has_continued_packet ||
             continuation_->byte_count >= kStreamHeadBytes);
   });

@@ -597,3 +597,24 @@ def test_released_directory_reports_an_abort_of_its_own_generation(
     cluster.run("stream", "abort", directory.name)
     next((tmp_path / "state").rglob("last-*")).unlink()
     assert cluster.run("send", directory, check=False).returncode == ExitCode.UNAVAILABLE
+
+
+@pytest.mark.parametrize("command", ["close", "abort"])
+@pytest.mark.parametrize("is_killed_pipe", [False, True])
+def test_send_withholds_a_shorter_copy_of_an_ended_generation(
+    cluster: Cluster, tmp_path: Path, command: str, is_killed_pipe: bool
+) -> None:
+    names = make_names("query", 1000)
+    tap = start_tap(cluster)
+    write_input(tap, build_capture(names[:800]))
+    wait_for_query(cluster, names[799])
+    tap.kill()
+    tap.wait()
+    cluster.run("stream", command, "stdin")
+    if is_killed_pipe:
+        leave_spool(cluster, tmp_path, [names[:600]])
+    else:
+        for count in (3, 600):
+            assert send_from_other_host(cluster, tmp_path, names[:count])[0] == ExitCode.BAD_INPUT
+    cluster.run("send", "-", input=build_capture(names), text=False)
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)

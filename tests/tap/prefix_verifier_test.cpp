@@ -127,6 +127,17 @@ TEST(PrefixVerifier, RecognizesShorterRepetition) {
   EXPECT_EQ(verify(generations, ByteView(generate_capture(2)).first(3000), head).verdict, Verdict::kSendRest);
 }
 
+TEST(PrefixVerifier, AbortedGenerationLacksOnlyWhatFollowsItsEnd) {
+  const Bytes input = generate_capture(1);
+  const size_t end = find_record_end(input, 30'000);
+  GenerationState generation = make_generation(0, input, 0, end);
+  generation.has_lost_data = true;
+  EXPECT_EQ(verify({generation}, ByteView(input).first(9000)).verdict, Verdict::kShorter);
+  const Outcome outcome = verify({generation}, input);
+  EXPECT_EQ(outcome.verdict, Verdict::kSendRest);
+  EXPECT_EQ(outcome.match.record_offset, end);
+}
+
 // Version 0.1.0 sent a grown file whole, so each of its generations starts at offset 0.
 TEST(PrefixVerifier, SendsTheRestAfterGenerationsThatRepeatEachOther) {
   const Bytes input = generate_capture(1);
