@@ -94,6 +94,10 @@ std::string StreamCapture::finish(bool is_interrupted, bool has_read_error) {
   if (is_cut && !is_interrupted) {
     return "truncated capture: it ends inside a record";
   }
+  // An empty connection among several, such as a health check, is no capture and loses nothing.
+  if (filter_ && scanner_.get_headers().empty()) {
+    return "";
+  }
   return is_interrupted && scanner_.is_truncated() ? "" : scanner_.describe_damage();
 }
 

@@ -20,7 +20,12 @@ from numbered_packets import (
     wait_for_query,
 )
 from stream_results import SMALL_CLUSTER
-from test_tap_connections import open_connection, send_overlapping_uploads, start_listener
+from test_tap_connections import (
+    open_connection,
+    send_after_an_empty_connection,
+    send_overlapping_uploads,
+    start_listener,
+)
 from test_tap_directory import (
     build_cycle,
     follow_ring_from_within_a_cycle,
@@ -71,6 +76,12 @@ def test_shorter_input_with_new_packets_is_sent(cluster: Cluster) -> None:
     send_pipe(cluster, names)
     send_pipe(cluster, [*names[:600], "new"])
     assert "new" in read_delivery(cluster).counts
+
+
+@pytest.mark.xfail(strict=True, reason="a reset is a read error even if the connection has had no byte")
+def test_reset_empty_connection_is_no_bad_input(cluster: Cluster) -> None:
+    """The control is test_empty_connection_is_no_bad_input."""
+    assert send_after_an_empty_connection(cluster, is_reset=True) == 0
 
 
 @pytest.mark.xfail(strict=True, reason="an input that differs from every generation is sent whole")

@@ -215,3 +215,32 @@ def test_concurrent_sender_does_not_wait_for_an_upload(cluster: Cluster, is_live
             if select.select([second], [], [], 0.3)[0]:
                 return
     pytest.fail("the tap has not closed the second connection while the upload was catching up")
+
+
+def send_after_an_empty_connection(cluster: Cluster, is_reset: bool) -> int:
+    """Returns the tap's exit code."""
+    tap = start_listener(cluster)
+    with open_connection(cluster) as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", is_reset, 0))
+    with open_connection(cluster) as connection:
+        connection.sendall(build_capture(["after"]))
+    wait_for_query(cluster, "after")
+    tap.terminate()
+    exit_code = tap.wait(TIMEOUT_S)
+    check_delivery(cluster, ["after"])
+    return exit_code
+
+
+def test_empty_connection_is_no_bad_input(cluster: Cluster) -> None:
+    assert send_after_an_empty_connection(cluster, is_reset=False) == 0
+
+
+@pytest.mark.parametrize("content", [PCAP_HEADER[:1], b"GET / HTTP/1.0\r\n\r\n"])
+def test_connection_without_a_file_header_is_bad_input(cluster: Cluster, content: bytes) -> None:
+    tap = start_listener(cluster)
+    with open_connection(cluster) as connection:
+        connection.sendall(content)
+        connection.shutdown(socket.SHUT_WR)
+        assert connection.recv(1) == b""
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == ExitCode.BAD_INPUT
