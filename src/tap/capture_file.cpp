@@ -56,7 +56,8 @@ std::optional<FileTail> CaptureFile::compute_tail() {
                       .last = end,
                       .first = end,
                       .header_checksum = header_checksum_,
-                      .checksum = fingerprint_.checksum};
+                      .checksum = fingerprint_.checksum,
+                      .link_type_checksum = scanner_.get_link_type_checksum()};
   // The check follows the reads, so the checksums cannot be of a later content.
   return check_overwritten() ? std::nullopt : std::optional(tail);
 }

@@ -42,7 +42,7 @@ class CaptureFile {
   /// `sent` is the single capture of `tail`, and ends in earlier packets. Returns whether the file has changed as by a
   /// writer that continues before those: from the last ordered packet on, and without adding to them or to the file.
   bool is_continued_in_place(const FileTail& tail, const Fingerprint& sent, uint64_t size) const;
-  /// The prefix of the file that has exactly the records of the single capture of `tail`, from its first packet on.
+  /// The prefix of the file that has exactly the packets of the single capture of `tail`, with their link types.
   std::optional<Fingerprint> find_equal_packets(const FileTail& tail, uint64_t size) const;
 
   /// Returns the next intact records without passing them. Returns none after the file's first `size` bytes, or once it
@@ -108,6 +108,9 @@ class CaptureFile {
   CaptureFile create_record_reader() const;
   /// Needs blocks of one record.
   std::optional<PacketPosition> pass_packet(uint64_t size);
+  /// Needs blocks of one record. Returns whether the file has the records of the single capture of `tail`, from its
+  /// first packet on, and then stops after them.
+  bool pass_equal_records(const FileTail& tail, uint64_t size);
   bool has_last_packet(const CaptureEnd& end) const;
   bool has_file_end(const FileTail& tail, uint64_t size) const;
   /// For a last packet at these offsets of the file.

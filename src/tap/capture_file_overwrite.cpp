@@ -1,6 +1,5 @@
 // The methods with which CaptureFile tells a new capture from the old one that it is overwriting in place.
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include <fcntl.h>
@@ -15,33 +14,6 @@ namespace {
 constexpr size_t kMaxUnprovenPacketCount = 1000;
 /// Above the time by which one queue of an interface lags behind another.
 constexpr Duration kMaxQueueDelay = 20s;
-/// Above every registered link type.
-constexpr uint16_t kLinkTypeLimit = 512;
-
-/// Whether `headers`, which are a pcap header or a pcapng section's header and interfaces, have `checksum` with any
-/// link type in those fields. Only that checksum is known of a file's previous headers.
-bool is_equal_except_for_link_type(Bytes headers, const CaptureFramer& framer, uint64_t checksum) {
-  constexpr std::array<uint8_t, 2> kBigEndianOne{0, 1};
-  const bool is_big_endian = framer.load<uint16_t>(kBigEndianOne.data()) == 1;
-  std::vector<size_t> field_offsets;
-  if (framer.is_pcap()) {
-    field_offsets.push_back(is_big_endian ? 22 : 20);
-  } else {
-    for (size_t offset = 0; (offset += framer.load<uint32_t>(&headers[offset + 4])) < headers.size();) {
-      field_offsets.push_back(offset + 8);
-    }
-  }
-  for (uint16_t link_type = 0; link_type < kLinkTypeLimit; ++link_type) {
-    for (const size_t offset : field_offsets) {
-      headers[offset + (is_big_endian ? 1 : 0)] = static_cast<uint8_t>(link_type);
-      headers[offset + (is_big_endian ? 0 : 1)] = static_cast<uint8_t>(link_type >> 8);
-    }
-    if (Fingerprint().compute_checksum(headers) == checksum) {
-      return true;
-    }
-  }
-  return false;
-}
 
 }  // namespace
 
@@ -55,10 +27,13 @@ void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
   std::optional<PacketPosition> last_new = file.pass_packet(size);
   const uint64_t key = file.fingerprint_.get_key();
   const int64_t first_time_ns = file.scanner_.get_first_time_ns();
+  if (key == tail.last.key) {
+    return;
+  }
   // No later capture starts at the same time, unless the clock stands still. This one is an edited copy.
-  const bool is_revision = !tail.has_two_captures() && first_time_ns == tail.last.first_time_ns &&
-                           tail.last.times.min_ns < tail.last.times.max_ns;
-  if (key == tail.last.key || is_revision) {
+  if (!tail.has_two_captures() && first_time_ns == tail.last.first_time_ns &&
+      (tail.last.times.min_ns < tail.last.times.max_ns ||
+       (file.header_checksum_ != tail.header_checksum && create_record_reader().pass_equal_records(tail, size)))) {
     return;
   }
   CaptureEnd old = tail.last;
@@ -230,27 +205,29 @@ CaptureFile::UnreadPackets CaptureFile::pass_unread_packets(
 
 std::optional<Fingerprint> CaptureFile::find_equal_packets(const FileTail& tail, uint64_t size) const {
   CaptureFile file = create_record_reader();
+  // With a corrected link type, the same records are other packets.
+  const bool is_equal =
+      file.pass_equal_records(tail, size) && file.scanner_.get_link_type_checksum() == tail.link_type_checksum;
+  return is_equal ? std::optional(file.fingerprint_) : std::nullopt;
+}
+
+bool CaptureFile::pass_equal_records(const FileTail& tail, uint64_t size) {
   Fingerprint with_old_header{.checksum = tail.header_checksum};
-  for (ByteView record; !(record = file.peek_block(size)).empty();) {
+  for (ByteView record; !(record = peek_block(size)).empty();) {
     const uint64_t checksum = with_old_header.compute_checksum(record);
-    file.pass_bytes(record.size());
-    if (file.fingerprint_.packet_count == 0) {
+    pass_bytes(record.size());
+    if (fingerprint_.packet_count == 0) {
       continue;
     }
-    // With a corrected link type, the same bytes are other packets.
-    if (file.scanner_.get_first_time_ns() != tail.last.first_time_ns ||
-        (file.fingerprint_.offset == file.fingerprint_.first_packet_end &&
-         file.header_checksum_ != tail.header_checksum &&
-         is_equal_except_for_link_type(file.scanner_.get_headers(), file.scanner_.get_framer(),
-                                       tail.header_checksum))) {
+    if (scanner_.get_first_time_ns() != tail.last.first_time_ns) {
       break;
     }
     if (checksum == tail.checksum) {
-      return file.fingerprint_;
+      return true;
     }
     with_old_header.checksum = checksum;
   }
-  return std::nullopt;
+  return false;
 }
 
 CaptureFile CaptureFile::create_record_reader() const {

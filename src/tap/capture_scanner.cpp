@@ -1,5 +1,7 @@
 #include "tap/capture_scanner.h"
 
+#include "base/hash.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -26,6 +28,7 @@ void CaptureScanner::scan_record(const CaptureReader::Item& item) {
   if (item.outcome == CaptureParser::Outcome::kPacket) [[likely]] {
     time_ns_ = item.packet.time_ns == CapturedPacket::kNoTime ? time_ns_ : item.packet.time_ns;
     time_range_.extend({time_ns_, time_ns_});
+    link_type_checksum_ = mix_bits(link_type_checksum_ + item.packet.link_type + 1);
     if (++packet_count_ == 1) {
       first_time_ns_ = time_ns_;
       first_packet_offset_ = item.offset;

@@ -55,6 +55,8 @@ class CaptureScanner {
   int64_t get_first_time_ns() const { return first_time_ns_; }
   const TimeRange& get_time_range() const { return time_range_; }
   uint64_t get_packet_count() const { return packet_count_; }
+  /// Of the sequence of the packets' link types. A ledger stores it.
+  uint64_t get_link_type_checksum() const { return link_type_checksum_; }
   /// The offsets at and after the first packet; 0 before it.
   uint64_t get_first_packet_offset() const { return first_packet_offset_; }
   uint64_t get_first_packet_end() const { return first_packet_end_; }
@@ -72,6 +74,7 @@ class CaptureScanner {
   int64_t first_time_ns_ = 0;
   TimeRange time_range_;
   uint64_t packet_count_ = 0;
+  uint64_t link_type_checksum_ = 0;
   uint64_t first_packet_offset_ = 0;
   uint64_t first_packet_end_ = 0;
   PacketRange last_ordered_packet_;

@@ -50,7 +50,7 @@ void serialize_extension(Archive& archive, FileRecord& record) {
   for (Fingerprint* fingerprint : {&record.seen, &record.sent}) {
     archive(fingerprint->before_ordered_packet, fingerprint->after_ordered_packet);
   }
-  archive(record.tail.header_checksum, record.tail.checksum);
+  archive(record.tail.header_checksum, record.tail.checksum, record.tail.link_type_checksum);
 }
 
 }  // namespace

@@ -42,13 +42,15 @@ struct FileTail {
   /// stores them apart from the other fields.
   uint64_t header_checksum = 0;
   uint64_t checksum = 0;
+  /// As in CaptureScanner. It is known and stored together with `checksum`.
+  uint64_t link_type_checksum = 0;
 
   bool has_two_captures() const { return first.key != last.key; }
   /// The packets that are earlier than the first have proved to be the rest of an older capture.
   void split_capture() {
     last.key = CaptureEnd::kUnknownKey;
     last.times.max_ns = first.first_time_ns - 1;
-    header_checksum = checksum = 0;
+    header_checksum = checksum = link_type_checksum = 0;
   }
 
   template <class Archive>

@@ -573,6 +573,46 @@ def test_file_with_a_corrected_link_type_is_sent_again(
     assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
 
 
+def build_pcapng_header(link_types: list[int], section_option: bytes = b"") -> bytes:
+    size = 28 + len(section_option)
+    section = struct.pack(f"<IIIHHq{len(section_option)}sI", 0x0A0D0D0A, size, 0x1A2B3C4D, 1, 0, -1, section_option, size)
+    return section + b"".join(struct.pack("<IIHHII", 1, 20, link_type, 0, 65535, 20) for link_type in link_types)
+
+
+def build_pcap_header(link_type: int, snapshot_bytes: int = 65535) -> bytes:
+    return PCAP_HEADER[:16] + struct.pack("<II", snapshot_bytes, link_type)
+
+
+NAME_BLOCK = struct.pack("<4I", 4, 16, 0, 16)
+APPLICATION_OPTION = struct.pack("<HH8sI", 4, 7, b"Editcap", 0)
+# The packets have link type 101, so those after a header with link type 1 give no query.
+HEADER_VERSIONS = {
+    "link_type": (build_pcap_header(1), build_pcap_header(101)),
+    "snapshot_length": (build_pcap_header(101), build_pcap_header(101, 262_144)),
+    "link_type_and_snapshot_length": (build_pcap_header(1), build_pcap_header(101, 262_144)),
+    "link_type_and_option": (build_pcapng_header([1]), build_pcapng_header([101], APPLICATION_OPTION)),
+    "link_type_before_a_name_block": (build_pcapng_header([1]) + NAME_BLOCK, build_pcapng_header([101]) + NAME_BLOCK),
+    "one_of_two_link_types": (build_pcapng_header([1, 113]), build_pcapng_header([101, 113])),
+    "unused_link_type": (build_pcapng_header([101, 1]), build_pcapng_header([101, 113])),
+}
+
+
+@pytest.mark.parametrize("interval_s", [0, 1])
+@pytest.mark.parametrize("change", HEADER_VERSIONS)
+def test_changed_header_sends_the_packets_again_only_with_another_link_type(
+    cluster: Cluster, directory: Path, change: str, interval_s: int
+) -> None:
+    names = make_names("query", 10)
+    for header in HEADER_VERSIONS[change]:
+        is_pcapng = header[:4] == PCAPNG_HEADER[:4]
+        records = (build_record(name, 1_700_000_000 + index * interval_s, is_pcapng) for index, name in enumerate(names))
+        (directory / "capture").write_bytes(header + b"".join(records))
+        cluster.run("send", directory)
+    cluster.run("send", directory)
+    delivery = read_delivery(cluster)
+    assert (delivery.counts, delivery.dropped_count) == (dict.fromkeys(names, 1), 0)
+
+
 def test_clock_step_within_a_capture_that_overwrites_a_sent_one(cluster: Cluster, directory: Path) -> None:
     path, old_names, names = directory / "ring0", make_names("old", 100), make_names("new", 100)
     path.write_bytes(build_cycle(0, old_names))
