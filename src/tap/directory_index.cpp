@@ -417,7 +417,11 @@ void DirectoryIndex::spool_unread_packets(const File& file, CaptureFile& reader)
     return writer_.write_records(scanner, bytes);
   };
   const auto result = reader.pass_unread_packets(record.tail, write_block, [&](const CaptureEnd& end) {
-    ledger_.update_record(file.record_id, [&](FileRecord& changed) { changed.tail.first = end; });
+    ledger_.update_record(file.record_id, [&](FileRecord& changed) {
+      // A single capture has one end. The writer may overwrite the previous one before a restart.
+      changed.tail.last = changed.tail.has_two_captures() ? changed.tail.last : end;
+      changed.tail.first = end;
+    });
   });
   if (result == CaptureFile::UnreadPackets::kIncomplete) {
     writer_.add_dropped_packets(1);
