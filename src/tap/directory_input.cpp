@@ -154,12 +154,30 @@ class DirectoryReader {
     }
     const auto get_position = [this](uint64_t file_id) { return index_.get_position(*index_.find_file(file_id)); };
     std::ranges::sort(queue_, &FileCursor::is_before, get_position);
-    const auto [first, last] = std::ranges::equal_range(queue_, *cursor, &FileCursor::is_before, get_position);
+    const int64_t cursor_time_ns = ledger_.load_released_time_ns();
+    // A rename or a compression keeps the modification time, and sets the change time.
+    const auto is_renamed_cursor_file = [&](uint64_t file_id) {
+      const FileCursor position = get_position(file_id);
+      return position.modification_time_ns == cursor->modification_time_ns &&
+             position.name.starts_with(cursor->name + '.') &&
+             index_.find_file(file_id)->status.change_time_ns > cursor_time_ns;
+    };
+    auto [first, last] = std::ranges::equal_range(queue_, *cursor, &FileCursor::is_before, get_position);
+    if (const auto renamed = std::find_if(first, queue_.end(), is_renamed_cursor_file);
+        first == last && renamed != queue_.end()) {
+      std::rotate(first, renamed, renamed + 1);
+      ++last;
+    }
     // Without --follow that version ignored the cursor, so it may be of another directory with the same name.
     if (!is_followed_ && first == last) {
+      if (first != queue_.begin()) {
+        Reporter::print_notice(
+            fmt::format("{:?}, where version 0.1.0 stopped, is gone or modified, so the older files count as unsent; "
+                        "any that it has sent may be repeated",
+                        (directory_ / cursor->name).string()));
+      }
       return;
     }
-    const int64_t cursor_time_ns = ledger_.load_released_time_ns();
     const auto directory_time = std::chrono::file_clock::to_sys(fs::last_write_time(directory_));
     const bool has_new_entries = directory_time.time_since_epoch() > Duration(cursor_time_ns);
     for (auto file_id = queue_.begin(); file_id != last; ++file_id) {

@@ -14,6 +14,7 @@ from numbered_packets import (
     build_capture,
     build_record,
     build_records,
+    check_delivery,
     check_ordered_delivery,
     make_names,
     read_delivery,
@@ -29,10 +30,12 @@ from test_tap_connections import (
 from test_tap_directory import (
     build_cycle,
     follow_ring_from_within_a_cycle,
+    install_released_cursor,
     overwrite_an_unread_cycle,
     overwrite_in_place,
     pause_within_last_packet,
     send_edited_copy,
+    send_ring_after_a_pause,
     send_ring_from_within_a_cycle,
     write_backlog_of_two_writers,
 )
@@ -229,3 +232,22 @@ def test_aborted_file_is_no_loss_of_an_expired_released_directory(
     accept_without_results(cluster, lambda: cluster.run("send", "--stream", directory.name, tmp_path / "other"))
     cluster.run("stream", "abort", directory.name)
     assert cluster.run("send", directory, check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without the old capture, its bytes look like new ones")
+def test_ring_that_is_first_read_within_a_packet(cluster: Cluster, directory: Path) -> None:
+    check_delivery(cluster, send_ring_after_a_pause(cluster, directory, packet_count=10, unwritten_bytes=50))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change first counts as growth of the sent content")
+def test_large_ring_that_is_first_read_within_a_cycle_counts_no_drop(cluster: Cluster, directory: Path) -> None:
+    send_ring_after_a_pause(cluster, directory, packet_count=100, unwritten_bytes=0)
+    assert read_delivery(cluster).dropped_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cursor may be of another directory of that name")
+def test_removed_file_of_a_released_cursor_repeats_no_older_one(cluster: Cluster, directory: Path) -> None:
+    arguments = install_released_cursor(directory, "older", "part0", "part1")
+    (directory / "part0").unlink()
+    cluster.run(*arguments)
+    assert read_delivery(cluster, "rotation").counts == {"part1": 1}

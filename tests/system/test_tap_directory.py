@@ -7,11 +7,12 @@ import signal
 import socket
 import struct
 import subprocess
+import time
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from conftest import TIMEOUT_S, Cluster, ExitCode, wait_until
+from conftest import SOURCE_DIRECTORY, TIMEOUT_S, Cluster, ExitCode, wait_until
 from file_faults import wait_until_stopped
 from numbered_packets import (
     PCAP_HEADER,
@@ -575,7 +576,7 @@ def test_file_with_a_corrected_link_type_is_sent_again(
 
 def build_pcapng_header(link_types: list[int], section_option: bytes = b"") -> bytes:
     size = 28 + len(section_option)
-    section = struct.pack(f"<IIIHHq{len(section_option)}sI", 0x0A0D0D0A, size, 0x1A2B3C4D, 1, 0, -1, section_option, size)
+    section = struct.pack("<IIIHHq", 0x0A0D0D0A, size, 0x1A2B3C4D, 1, 0, -1) + section_option + struct.pack("<I", size)
     return section + b"".join(struct.pack("<IIHHII", 1, 20, link_type, 0, 65535, 20) for link_type in link_types)
 
 
@@ -605,7 +606,9 @@ def test_changed_header_sends_the_packets_again_only_with_another_link_type(
     names = make_names("query", 10)
     for header in HEADER_VERSIONS[change]:
         is_pcapng = header[:4] == PCAPNG_HEADER[:4]
-        records = (build_record(name, 1_700_000_000 + index * interval_s, is_pcapng) for index, name in enumerate(names))
+        records = (
+            build_record(name, 1_700_000_000 + index * interval_s, is_pcapng) for index, name in enumerate(names)
+        )
         (directory / "capture").write_bytes(header + b"".join(records))
         cluster.run("send", directory)
     cluster.run("send", directory)
@@ -624,11 +627,13 @@ def test_clock_step_within_a_capture_that_overwrites_a_sent_one(cluster: Cluster
     check_delivery(cluster, old_names + names)
 
 
+@pytest.mark.parametrize("new_packet_count", [5, 20])
 @pytest.mark.parametrize("has_older_rest", [False, True])
 def test_tap_that_is_killed_within_an_unread_rest_repeats_nothing(
-    cluster: Cluster, directory: Path, has_older_rest: bool
+    cluster: Cluster, directory: Path, has_older_rest: bool, new_packet_count: int
 ) -> None:
-    path, names, new_names = directory / "ring0", make_names("query", 4000), make_names("new", 5)
+    """With 20 new packets, the writer overwrites the packet at which the rest began while no tap runs."""
+    path, names, new_names = directory / "ring0", make_names("query", 4000), make_names("new", new_packet_count)
     old_names = make_names("old", 4100 * has_older_rest)
     path.write_bytes(build_cycle(0, old_names, bytes(2) + b"x" * 1000))
     cluster.run("send", directory)
@@ -636,11 +641,13 @@ def test_tap_that_is_killed_within_an_unread_rest_repeats_nothing(
         overwrite_in_place(path, build_cycle(10, names[:count], b"x" * 1000))
         if count < len(names):
             cluster.run("send", directory, check=False)
-    overwrite_in_place(path, build_cycle(20, new_names, b"x" * 1002))
+    overwrite_in_place(path, build_cycle(20, new_names[:5], b"x" * 1002))
     tap = cluster.start("send", "--spool-bytes", 1 << 20, "--chunk-bytes", 100_000, "--rate-mbit-s", 4, directory)
     wait_for_query(cluster, names[100])
     tap.kill()
     tap.wait()
+    if new_packet_count > 5:
+        overwrite_in_place(path, build_cycle(20, new_names, b"x" * 1002))
     cluster.run("send", directory, check=False)
     assert read_delivery(cluster).counts == dict.fromkeys(old_names + names + new_names[:-1], 1)
 
@@ -771,3 +778,53 @@ def test_pauses_within_a_packet_beyond_the_preallocation(cluster: Cluster, direc
     tap.terminate()
     assert tap.wait(TIMEOUT_S) == 0
     check_delivery(cluster, names[: 10 if is_completed else 5] + markers, dropped_count=int(not is_completed))
+
+
+def send_ring_after_a_pause(cluster: Cluster, directory: Path, packet_count: int, unwritten_bytes: int) -> list[str]:
+    """The first read finds half of a cycle, except for its last `unwritten_bytes`. Returns the expected names."""
+    path, old_names, names = directory / "ring0", make_names("old", packet_count), make_names("new", packet_count)
+    path.write_bytes(build_cycle(0, old_names, b"x" * 100))
+    overwrite_in_place(path, build_cycle(10, names[: packet_count // 2], b"y" * 100)[: -unwritten_bytes or None])
+    cluster.run("send", directory)
+    overwrite_in_place(path, build_cycle(10, names, b"y" * 100))
+    cluster.run("send", directory, check=False)
+    return old_names[packet_count // 2 :] + names
+
+
+def test_small_ring_that_is_first_read_between_two_packets(cluster: Cluster, directory: Path) -> None:
+    check_delivery(cluster, send_ring_after_a_pause(cluster, directory, packet_count=10, unwritten_bytes=0))
+
+
+def install_released_cursor(directory: Path, *file_names: str) -> tuple[str | Path, ...]:
+    """Writes files with one modification time and one query each. Version 0.1.0 stopped at the end of `part0`, after
+    the last change of any. Returns the arguments that send them."""
+    archive = directory.parent / "archive"
+    shutil.unpack_archive(SOURCE_DIRECTORY / "tests/stored_data/0.1.0.tar.xz", archive)
+    for name in file_names:
+        (directory / name).write_bytes(build_capture([name]))
+        os.utime(directory / name, (1_700_000_000,) * 2)
+    next(archive.rglob("cursor-v1")).touch()
+    time.sleep(0.02)  # Longer than the granularity of change times.
+    return "send", "--stream", "rotation", "--spool-directory", archive / "spool", directory
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_renamed_file_of_a_released_cursor_is_not_repeated(
+    cluster: Cluster, directory: Path, is_compressed: bool
+) -> None:
+    # The unsent file sorts between the old name and the new one.
+    arguments = install_released_cursor(directory, "older", "part0", "part0-unsent")
+    path = (directory / "part0").rename(directory / ("part0.gz" if is_compressed else "part0.pcap"))
+    if is_compressed:
+        path.write_bytes(gzip.compress(path.read_bytes()))
+        os.utime(path, (1_700_000_000,) * 2)
+    cluster.run(*arguments)
+    assert read_delivery(cluster, "rotation").counts == {"part0-unsent": 1}
+
+
+def test_removed_file_of_a_released_cursor_is_reported(cluster: Cluster, directory: Path) -> None:
+    # An unchanged file is not the cursor's, whatever its name.
+    arguments = install_released_cursor(directory, "older", "part0", "part0.1")
+    (directory / "part0").unlink()
+    assert ["may be repeated" in cluster.run(*arguments).stderr for _ in range(2)] == [True, False]
+    assert read_delivery(cluster, "rotation").counts["part0.1"] == 1
