@@ -16,9 +16,12 @@ struct Table {
   /// Makes it current, and adds `last_column`.
   const char* upgrade;
   const char* last_column;
+  /// Follows `upgrade` unless the table is new. It fails even without rows if a publication needs a replica identity.
+  const char* update_rows = nullptr;
 };
 
-// Exporters lock the tables in this order. ALTER TYPE fills the times without the dead rows that UPDATE would leave.
+// Exporters lock the tables in this order. No statement may rewrite a table, as ALTER TYPE does: that is not MVCC-safe,
+// so a concurrent pg_dump would find the table empty. The operator may have changed the type of `event` to json.
 // As in find_event_interval, a plugin's other events may have any `flow` member.
 // Release 0.1.0 numbered the rows of each piece of a result from 0.
 constexpr auto kTables = std::to_array<Table>({
@@ -26,17 +29,17 @@ constexpr auto kTables = std::to_array<Table>({
      R"(CREATE TABLE eagerpipe_events (
           tenant text NOT NULL, stream_name text NOT NULL, generation bigint NOT NULL, sequence bigint NOT NULL,
           event_index integer NOT NULL, event_type text, timestamp timestamptz, event jsonb NOT NULL))",
-     R"(ALTER TABLE eagerpipe_events ADD start_time timestamptz, ADD end_time timestamptz;
-        ALTER TABLE eagerpipe_events
-          ALTER event_index TYPE integer
-            USING coalesce(substring(event->>'event_index' FROM '^[0-9]{1,9}$')::integer, event_index),
-          ALTER start_time TYPE timestamptz USING CASE
-            WHEN event_type IN ('flow', 'flow_update', 'alert') AND jsonb_typeof(event->'flow'->'start') = 'string'
+     "ALTER TABLE eagerpipe_events ADD start_time timestamptz, ADD end_time timestamptz", "end_time",
+     R"(UPDATE eagerpipe_events SET
+          event_index = coalesce(substring(event->>'event_index' FROM '^[0-9]{1,9}$')::integer, event_index),
+          start_time = CASE
+            WHEN event_type IN ('flow', 'flow_update', 'alert')
+              AND jsonb_typeof((event->'flow'->'start')::jsonb) = 'string'
             THEN (event->'flow'->>'start')::timestamptz ELSE timestamp END,
-          ALTER end_time TYPE timestamptz USING CASE
-            WHEN event_type IN ('flow', 'flow_update', 'alert') AND jsonb_typeof(event->'flow'->'end') = 'string'
-            THEN (event->'flow'->>'end')::timestamptz ELSE timestamp END)",
-     "end_time"},
+          end_time = CASE
+            WHEN event_type IN ('flow', 'flow_update', 'alert')
+              AND jsonb_typeof((event->'flow'->'end')::jsonb) = 'string'
+            THEN (event->'flow'->>'end')::timestamptz ELSE timestamp END)"},
     {"eagerpipe_exporters",
      R"(CREATE TABLE eagerpipe_exporters (
           cluster_id text, consumer text, epoch bigint NOT NULL, PRIMARY KEY (cluster_id, consumer)))",
@@ -59,7 +62,7 @@ void prepare_schema(Database& database) {
     // CREATE TABLE IF NOT EXISTS would need the CREATE privilege even if the table exists.
     if (!database.has_rows("SELECT WHERE to_regclass($1) IS NOT NULL", {table.name})) {
       database.execute(table.create);
-      outdated_tables.push_back(table);
+      outdated_tables.emplace_back(table).update_rows = nullptr;
     } else if (!database.has_rows("SELECT FROM pg_attribute WHERE attrelid = $1::regclass AND attname = $2",
                                   {table.name, table.last_column})) {
       outdated_tables.push_back(table);
@@ -80,6 +83,9 @@ void prepare_schema(Database& database) {
   }
   for (const Table& table : outdated_tables) {
     database.execute(table.upgrade);
+    if (table.update_rows != nullptr) {
+      database.execute(table.update_rows);
+    }
   }
   if (has_older_table) {
     // A running exporter of another consumer would leave the new columns empty, so it must start again.

@@ -338,6 +338,41 @@ def test_table_upgrade_takes_no_time_from_the_flow_member_of_a_plugin_event(star
     assert database.query(query) == "2\n"
 
 
+def test_dump_with_a_snapshot_from_before_the_table_upgrade_has_the_events(start_cluster, database):
+    cluster = start_cluster(SMALL_CLUSTER)
+    expected = send_stream(cluster, "a")
+    export_once(cluster, database.url)
+    database.query(DOWNGRADE_TO_RELEASE_0_1_0)
+    dump_path = f"{database.directory}/dump"
+    # pg_dump takes its snapshot before it waits for the upgrade's locks.
+    command = [POSTGRESQL_DIRECTORIES[-1] / "psql", "-XAtq", database.url]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as session:
+        print("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot();", file=session.stdin, flush=True)
+        snapshot = session.stdout.readline().strip()
+        assert "upgrading the tables" in export_once(cluster, database.url)
+        database.run_tool("pg_dump", "--clean", "--snapshot", snapshot, "-f", dump_path, database.url)
+    database.run_tool("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", dump_path, database.url)
+    assert "upgrading the tables" in export_once(cluster, database.url)
+    assert database.read_events() == expected
+
+
+def test_table_upgrade_accepts_an_event_column_of_type_json(start_cluster, database):
+    cluster = start_cluster(SMALL_CLUSTER)
+    expected = send_stream(cluster, "a")
+    export_once(cluster, database.url)
+    database.query(DOWNGRADE_TO_RELEASE_0_1_0 + "; ALTER TABLE eagerpipe_events ALTER event TYPE json")
+    export_once(cluster, database.url)
+    assert database.read_events() == expected
+
+
+def test_new_tables_need_no_replica_identity_in_a_published_database(start_cluster, database):
+    cluster = start_cluster(SMALL_CLUSTER)
+    expected = send_stream(cluster, "a")
+    database.query("CREATE PUBLICATION everything FOR ALL TABLES")
+    export_once(cluster, database.url)
+    assert database.read_events() == expected
+
+
 def start_exporter(cluster: Cluster, destination: object, *arguments: object) -> subprocess.Popen[str]:
     return cluster.start(
         "export", "--consumer", "archive", "--to", destination, *arguments, stderr=subprocess.PIPE, text=True
