@@ -20,6 +20,7 @@
 #include "base/hash.h"
 #include "eagerpipe/serialization.h"
 #include "export/export_target.h"
+#include "export/line_keys.h"
 
 namespace eagerpipe {
 namespace {
@@ -142,6 +143,7 @@ class DirectoryTarget final : public ExportTarget {
     }
     initial_state_.source = state_.source;
     for (const auto& [partition, index] : state_.cursors) {
+      state_.key_histories.try_emplace(partition, make_unknown_key_history());
       initial_state_.partitions[partition] = {index,
                                               state_.stream_positions[partition],
                                               state_.unfinished_lines[partition],

@@ -67,6 +67,10 @@ uint64_t reserve_event_index_offset(const ResultHeader& header, PartitionProgres
   return reuse_count % kStepCount * kEventIndexStep;
 }
 
+KeyHistory make_unknown_key_history() {
+  return {.ended_filter = Bytes(kFilterBytes, UINT8_MAX)};
+}
+
 void record_stream_end(const StreamInfo& stream, KeyHistory& history) {
   history.ended_filter.resize(kFilterBytes);
   for (const auto& [offset, mask] : list_filter_bits(hash_stream(stream))) {

@@ -14,6 +14,8 @@ namespace eagerpipe {
 uint64_t reserve_event_index_offset(const ResultHeader& header, PartitionProgress& progress,
                                     std::vector<const PartitionProgress*> predecessors);
 
+/// For a partition whose progress release 0.1.0 or 0.2.0 has stored, without names: any generation may have ended.
+KeyHistory make_unknown_key_history();
 /// Follows a stream's last result.
 void record_stream_end(const StreamInfo& stream, KeyHistory& history);
 /// Follows the notice of a restore or a recovery, after which any generation that has ended can get new results.

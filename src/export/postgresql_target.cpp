@@ -10,6 +10,7 @@
 
 #include "export/copy_format.h"
 #include "export/export_target.h"
+#include "export/line_keys.h"
 #include "export/postgresql_schema.h"
 #include "protocol/event_lines.h"
 
@@ -208,12 +209,13 @@ class PostgresqlTarget final : public ExportTarget {
         "FROM eagerpipe_cursors WHERE cluster_id = $1 AND consumer = $2",
         {cluster_id_.c_str(), consumer_name_.c_str()});
     for (int row = 0; row < PQntuples(rows.get()); ++row) {
-      PartitionProgress& progress = initial_state_.partitions[std::stoul(PQgetvalue(rows.get(), row, 0))];
+      StoredPositions progress{{.key_history = make_unknown_key_history()}};
       if (PQgetisnull(rows.get(), row, 2) == 0) {
         const std::string bytes = absl::HexStringToBytes(PQgetvalue(rows.get(), row, 2));
-        progress = decode<StoredPositions>(to_bytes(bytes));
+        ByteReader{to_bytes(bytes)}(progress);
       }
       progress.index = std::stoull(PQgetvalue(rows.get(), row, 1));
+      initial_state_.partitions[std::stoul(PQgetvalue(rows.get(), row, 0))] = std::move(progress);
     }
   }
 

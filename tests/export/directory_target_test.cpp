@@ -3,7 +3,9 @@
 
 #include "base/error.h"
 #include "base/files.h"
+#include "base/hash.h"
 #include "export/export_target.h"
+#include "export/line_keys.h"
 #include "tests/base/temporary_directory.h"
 
 namespace eagerpipe {
@@ -96,6 +98,34 @@ TEST_F(DirectoryTargetTest, CompletesTheCommittedPartOfEachOpenBatch) {
   EXPECT_EQ(read_file(first_file), "a\n");
   EXPECT_EQ(read_file(directory / "archive-000000000002.jsonl"), "a\n");
   EXPECT_EQ(std::distance(fs::recursive_directory_iterator(directory), {}), 4);
+}
+
+TEST_F(DirectoryTargetTest, StateOfAnEarlierReleaseRaisesEventIndexesOnlyAfterARollback) {
+  const auto get_offset = [&](PartitionId partition, bool is_rolled_back) {
+    PartitionProgress progress = open_target()->get_initial_state().partitions.at(partition);
+    if (is_rolled_back) {
+      record_rollback(progress.key_history, {});
+    }
+    const ResultHeader header{.stream = {"acme", "eth0"}, .stream_id = 8, .origin_id = 1};
+    progress.add_result(header, 1);
+    return reserve_event_index_offset(header, progress, {});
+  };
+  open_target();
+  const Bytes first_fields = encode(uint64_t{1}, uint64_t{0}, std::string(), std::map<PartitionId, uint64_t>{{3, 7}});
+  for (const uint32_t format_version : {1, 2}) {
+    std::string state = std::string(to_text(encode(format_version))).append(to_text(first_fields));
+    if (format_version == 2) {
+      // No positions, no open batches and no source.
+      state.append(to_text(encode(uint32_t{0}, uint32_t{0}, true)));
+    }
+    state.append(to_text(encode(compute_crc32c(to_bytes(state)))));
+    write_private_file(directory / ".eagerpipe-archive/state", state);
+    // This stores the current format, with a partition that the earlier release has not read.
+    open_target()->create_writer({})->commit({{4, {7}}}, BatchEnd::kComplete);
+    EXPECT_EQ(get_offset(3, false), 0);
+    EXPECT_EQ(get_offset(3, true), 10'000'000);
+    EXPECT_EQ(get_offset(4, true), 0);
+  }
 }
 
 TEST_F(DirectoryTargetTest, CommitsCursorsWithoutAnEmptyFile) {
