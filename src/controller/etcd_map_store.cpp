@@ -24,6 +24,8 @@ constexpr Duration kCampaignTimeout = 2s;
 constexpr Duration kWriteTimeout = 700ms;
 constexpr Duration kWriteTimePerByte = 1us;
 constexpr Duration kWarningInterval = 10s;
+/// One term can fail at a change of etcd's own leader.
+constexpr int kMaxFailedTermCount = 2;
 /// Above the index of any delta.
 constexpr size_t kEndUpdateIndex = 999'999;
 
@@ -38,6 +40,11 @@ std::string encode_incarnation(uint64_t incarnation) {
 /// etcd omits an empty list.
 json get_first_entry(const json& range_response) {
   return range_response.contains("kvs") ? range_response["kvs"].at(0) : json::object();
+}
+
+/// 0 for the entry of a missing key.
+uint64_t get_mod_revision(const json& entry) {
+  return std::stoull(entry.value("mod_revision", "0"));
 }
 
 }  // namespace
@@ -136,7 +143,8 @@ Duration EtcdMapStore::step(bool is_candidate, const std::optional<StoredUpdate>
 
 void EtcdMapStore::campaign() {
   const json leader = get_first_entry(client_.call("kv/range", {{"key", leader_key_}}));
-  if (!leader.empty() && leader.value("lease", "0") != lease_id_ && !may_preempt(leader.value("value", ""))) {
+  if (!leader.empty() && leader.value("lease", "0") != lease_id_ && !may_preempt(leader.value("value", "")) &&
+      !detect_failed_terms(leader)) {
     return;
   }
   if (lease_id_.empty() || !renew_lease()) {
@@ -164,6 +172,7 @@ void EtcdMapStore::campaign() {
     updates.emplace_back(update.begin(), update.end());
   }
   preempted_values_.insert(leader.value("value", ""));
+  observed_leader_ = {};
   is_leader_ = true;
   loop_.post([this, term = ++term_, updates = std::move(updates)] {
     announced_term_ = term;
@@ -178,6 +187,28 @@ bool EtcdMapStore::may_preempt(const std::string& leader_value) {
   };
   std::erase_if(preempted_values_, std::not_fn(has_failed));
   return has_failed(leader_value) && !preempted_values_.contains(leader_value);
+}
+
+bool EtcdMapStore::detect_failed_terms(const json& leader) {
+  const std::string lease_id = leader.value("lease", "0");
+  const uint64_t revision = get_mod_revision(leader);
+  if (lease_id != observed_leader_.lease_id) {
+    observed_leader_ = {lease_id, revision};
+  }
+  if (revision == observed_leader_.term_revision) {
+    return false;
+  }
+  // A term's first update is a snapshot. One that has timed out in a slow etcd, but has taken effect, counts as stored.
+  const json snapshot = get_first_entry(client_.call("kv/range", {{"key", get_map_key(0)}, {"keys_only", true}}));
+  const bool has_stored_map = get_mod_revision(snapshot) > observed_leader_.term_revision;
+  observed_leader_ = {lease_id, revision, has_stored_map ? 0 : observed_leader_.failed_term_count + 1};
+  if (observed_leader_.failed_term_count < kMaxFailedTermCount) {
+    return false;
+  }
+  spdlog::warn("the leader has stored no map in {} terms, so this controller campaigns", kMaxFailedTermCount);
+  // If another standby wins, this leader's later terms must not count as consecutive.
+  observed_leader_ = {};
+  return true;
 }
 
 bool EtcdMapStore::renew_lease() {

@@ -26,12 +26,23 @@ class EtcdMapStore : public MapStore {
   void write(StoredUpdate update) override;
 
  private:
+  /// Another controller's consecutive terms under one lease.
+  struct ObservedLeader {
+    std::string lease_id;
+    /// Of the leader key, at the start of the latest term.
+    uint64_t term_revision = 0;
+    int failed_term_count = 0;
+  };
+
   void run();
   /// One request, or a few. Returns the time until the next step. Throws Error.
   Duration step(bool is_candidate, const std::optional<StoredUpdate>& update);
   void campaign();
   /// Once per failure of each leader, so that controllers that have lost only each other do not alternate.
   bool may_preempt(const std::string& leader_value);
+  /// Whether the owner of the key `leader` has just begun another term after several that stored no map. It keeps its
+  /// lease through failed writes, because a slow etcd may grant no other, so it would lead forever.
+  bool detect_failed_terms(const nlohmann::json& leader);
   bool renew_lease();
   void store_update(const StoredUpdate& update);
   /// etcd keeps every replaced value until it is told to compact. Only a snapshot replaces updates.
@@ -60,6 +71,7 @@ class EtcdMapStore : public MapStore {
   std::string leader_value_;
   /// The values of the leaders that this controller has replaced, and has not heard since.
   std::set<std::string> preempted_values_;
+  ObservedLeader observed_leader_;
   std::string map_key_prefix_;
   std::string lease_id_;
   TimePoint lease_renewal_time_;
