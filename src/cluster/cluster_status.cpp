@@ -203,12 +203,12 @@ class HealthChecker {
              fmt::join(leader_names, ", "));
     } else if (leader_names.empty()) {
       report(ExitCode::kDegraded, "no controller leads, so a failed ingress or sink node would not be replaced");
-      check_holders_without_leader();
+      check_holders_without_leader("a controller leads");
     }
   }
 
-  /// Only a leader records in the map that a partition is unavailable.
-  void check_holders_without_leader() {
+  /// Only a leader that has confirmed the map records in it that a partition is unavailable.
+  void check_holders_without_leader(std::string_view awaited_event) {
     for (const json& node : snapshot_.summary["nodes"]) {
       const json* status = snapshot_.find_status(node["name"]);
       if (!is_running(node) || node["copy_count"] == 0) {
@@ -216,7 +216,7 @@ class HealthChecker {
       }
       const std::string name = node["name"];
       if (status == nullptr || (*status)["node_id"].is_null()) {
-        report(ExitCode::kUnavailable, "the partitions of node {} are not served until a controller leads", name);
+        report(ExitCode::kUnavailable, "the partitions of node {} are not served until {}", name, awaited_event);
       } else if (const double count = sum_node_shards(*status, "log", "stalled_partition_count"); count > 0) {
         report(ExitCode::kUnavailable, "{} partitions of node {} wait for their other holder", count, name);
       }
@@ -234,8 +234,11 @@ class HealthChecker {
     for (const json& warning : leader.value("warnings", json())) {
       health_.warnings.push_back(warning);
     }
-    for (const json& problem : leader["problems"]) {
+    for (const json& problem : leader.value("problems", json())) {
       report(ExitCode::kDegraded, "{}", problem.get<std::string>());
+    }
+    if (leader["is_recovering_map"]) {
+      check_holders_without_leader("the leader stops waiting");
     }
     for (const auto& [name, reason] : leader["impaired_nodes"].items()) {
       report(ExitCode::kDegraded, "node {} gets no partitions: {}", name, reason.get<std::string>());

@@ -173,3 +173,26 @@ def test_controllers_refuse_separate_etcd_clusters(start_cluster, capture):
     cluster.up()
     assert "reader" in cluster.run("consumer", "list").stdout
     check_results(cluster, capture, "first")
+
+
+def test_status_is_unavailable_while_the_leader_waits_for_holders(start_cluster):
+    cluster = start_cluster(CONFIG)
+    cluster.wait_until_healthy()
+    cluster.down()
+    wipe_disks(cluster, ["etcd-0"])
+    start_single_member_etcd(cluster, "etcd-0")
+    late_names = ["sink-0", "sink-1"]
+    for name in {"controller-0", *list_data_node_names(cluster)} - set(late_names):
+        start_node(cluster, name)
+
+    def is_leader_waiting() -> bool:
+        report = cluster.run("status", check=False).stdout
+        return "etcd has lost the map" in report and "too few running nodes" not in report
+
+    wait_until(is_leader_waiting, "every role has enough running nodes, and the leader waits")
+    status = cluster.run("status", check=False)
+    assert status.returncode == ExitCode.UNAVAILABLE, status.stdout
+    assert "the partitions of node sink-2 are not served" in status.stdout
+    for name in late_names:
+        start_node(cluster, name)
+    cluster.wait_until_healthy()

@@ -161,6 +161,28 @@ def test_commands_name_the_cause_of_answers_of_the_first_release(start_cluster, 
             assert result.returncode == ExitCode.BAD_INPUT and "runs an earlier release" in result.stderr, result
 
 
+def test_health_check_accepts_a_leader_without_the_field_problems(start_cluster, tmp_path):
+    """`up` runs that check against a cluster of 0.1.0."""
+    cluster = start_cluster(CONFIG)
+    cluster.wait_until_healthy()
+    leader = cluster.find_leader()
+
+    class LeaderProxy(JsonHandler):
+        def do_GET(self) -> None:
+            body = json.dumps(cluster.request(leader, self.path))
+            self.send_json(json.loads(body.replace(f'"{cluster.get_node(leader)["admin_url"]}"', f'"{url}"')))
+
+        def do_POST(self) -> None:
+            body = cluster.request(leader, self.path, json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+            removed_fields.append(body.pop("problems"))
+            self.send_json(body)
+
+    removed_fields = []
+    with serve_as_controller(cluster, LeaderProxy, tmp_path / "client.toml") as url:
+        run_eagerpipe("status", "--cluster", tmp_path / "client.toml")
+    assert removed_fields == [[]]
+
+
 def test_status_names_the_generation_of_a_stalled_stream(start_cluster):
     cluster = start_cluster(CONFIG)
     send_query(cluster, "first", is_last=True)
