@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/sim/scripted_cluster.h"
 
@@ -43,6 +44,45 @@ TEST_P(RolePartitionTest, HolderIsReplacedUntilItReachesTheRoleAgain) {
 INSTANTIATE_TEST_SUITE_P(Holders, RolePartitionTest,
                          testing::Values(std::pair("sink-0", "stage0"), std::pair("ingress-0", "stage0"),
                                          std::pair("sink-0", "ingress"), std::pair("ingress-0", "sink")));
+
+/// The parameter is a holder.
+class ClientPartitionTest : public ScriptedClusterTest, public testing::WithParamInterface<std::string> {
+ protected:
+  void start_load_and_cut_off_clients() {
+    schedule_.partition_count = 12;
+    for (int index = 0; index < 24; ++index) {
+      add_stream(4, 1000, 1s);
+    }
+    start_cluster();
+    cluster_->start_load();
+    simulation_.run_for(1500ms);
+    for (const char* client_host : {"tap0", "consumer"}) {
+      simulation_.get_fabric().set_partitioned(GetParam(), client_host, true);
+    }
+  }
+};
+
+TEST_P(ClientPartitionTest, HolderThatNoClientOrNodeReachesIsReplaced) {
+  start_load_and_cut_off_clients();
+  for (const SimulatedNode& node : cluster_->get_nodes()) {
+    if (node.get_name() != GetParam()) {
+      simulation_.get_fabric().set_partitioned(GetParam(), node.get_name(), true);
+    }
+  }
+  EXPECT_TRUE(wait_for_all_results(10s));
+}
+
+using ClientPartitionKnownIssue = ClientPartitionTest;
+
+TEST_P(ClientPartitionKnownIssue, HolderThatOnlyClientsCannotReachIsReplaced) {
+  start_load_and_cut_off_clients();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_all_results(10s)), "wait_for_all_results");
+  simulation_.get_fabric().heal();
+  EXPECT_TRUE(wait_for_all_results());
+}
+
+INSTANTIATE_TEST_SUITE_P(Holders, ClientPartitionTest, testing::Values("ingress-0", "sink-0"));
+INSTANTIATE_TEST_SUITE_P(Holders, ClientPartitionKnownIssue, testing::Values("ingress-0", "sink-0"));
 
 using StagePartitionTest = RolePartitionTest;
 

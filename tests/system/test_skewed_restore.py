@@ -133,6 +133,7 @@ def check_error_counts(readers: Readers, expected_count: int) -> None:
         "close read",
         "read close",
         pytest.param("restart close read", marks=mark_known_issue("the sink does not know the last chunk's origin")),
+        pytest.param("abort read", marks=mark_known_issue("an abort gives the last chunk another origin")),
     ],
 )
 def test_only_a_reader_without_the_end_gets_the_error(start_cluster, tmp_path, database, steps):
@@ -149,6 +150,9 @@ def test_only_a_reader_without_the_end_gets_the_error(start_cluster, tmp_path, d
             cluster.up()
         elif step == "close":
             finish_stream(cluster, "open")
+        elif step == "abort":
+            cluster.run("stream", "abort", "open")
+            wait_until(lambda: get_stream_state(cluster, "open") == "finished", "the stream has finished")
         else:
             readers.read_results()
     restore_with_earlier_role(cluster, "sink", tmp_path)
@@ -156,7 +160,7 @@ def test_only_a_reader_without_the_end_gets_the_error(start_cluster, tmp_path, d
     assert "error" in {event["event_type"] for event in cluster.read_results(1)}
     readers.read_results()
     readers.check_queries(["first", "second"])
-    check_error_counts(readers, int(steps.endswith("close")))
+    check_error_counts(readers, int(steps.endswith("close") or "abort" in steps))
 
 
 @pytest.mark.parametrize(
