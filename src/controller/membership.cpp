@@ -558,18 +558,18 @@ std::optional<MapIdentity> Membership::find_queried_map(const std::string& name)
   return member == members_.end() ? std::nullopt : member->second.queried_map;
 }
 
-bool Membership::has_superseding_map(const ClusterMap& base) const {
-  return std::ranges::any_of(
-      sessions_, [&](const Session& session) { return session.get_map_identity().supersedes(get_identity(base)); });
+bool Membership::has_superseding_map(const MapIdentity& base) const {
+  return std::ranges::any_of(sessions_,
+                             [&](const Session& session) { return session.get_map_identity().supersedes(base); });
 }
 
-std::shared_ptr<const ClusterMap> Membership::fetch_superseding_map(const ClusterMap& base) {
-  if (auto map = std::exchange(fetched_map_, nullptr); map && get_identity(*map).supersedes(get_identity(base))) {
+std::shared_ptr<const ClusterMap> Membership::fetch_superseding_map(const MapIdentity& base) {
+  if (auto map = std::exchange(fetched_map_, nullptr); map && get_identity(*map).supersedes(base)) {
     return map;
   }
   const auto get_rank = [&](const Session& session) {
     const MapIdentity identity = session.get_map_identity();
-    return std::tuple(identity.supersedes(get_identity(base)), identity.has_data, identity.version);
+    return std::tuple(identity.supersedes(base), identity.has_data, identity.version);
   };
   std::ranges::max_element(sessions_, {}, get_rank)->request_map();
   return nullptr;

@@ -101,9 +101,9 @@ class Membership {
   /// The answer of the node that is named `name`, if it has arrived.
   std::optional<MapIdentity> find_queried_map(const std::string& name) const;
   /// Whether a connected node has a map that supersedes `base`.
-  bool has_superseding_map(const ClusterMap& base) const;
+  bool has_superseding_map(const MapIdentity& base) const;
   /// Needs has_superseding_map. Returns such a map once it has arrived; until then asks for it and returns null.
-  std::shared_ptr<const ClusterMap> fetch_superseding_map(const ClusterMap& base);
+  std::shared_ptr<const ClusterMap> fetch_superseding_map(const MapIdentity& base);
   /// The maximum of each field over the connected nodes that have a map of `lineage`.
   MapIdentity merge_map_identities(uint64_t lineage) const;
   OpenStreams merge_open_streams() const;

@@ -254,6 +254,121 @@ TEST_F(MapHistoryTest, AbandonedMapOfALeaderWhoseClockWasAheadLosesToAcknowledge
   }
 }
 
+/// The cluster has the map of an upgraded one, whose lineage is 0, and a consumer that a tenant owns.
+class DowngradedMapTest : public MapHistoryTest {
+ protected:
+  /// The attachment formats of the releases.
+  static constexpr uint8_t kFirstReleaseFormat = 1;
+  static constexpr uint8_t kSecondReleaseFormat = 2;
+
+  void SetUp() override {
+    MapHistoryTest::SetUp();
+    ASSERT_EQ(create_and_wait("reader"), ExitCode::kSuccess);
+    kill_nodes(kOldHolders);
+    for (const std::string& name : kOldHolders) {
+      edit_saved_map(name, [](ClusterMap& map) {
+        map.lineage = 0;
+        map.consumers.at(0).is_tenant_owned = true;
+      });
+    }
+    restore_store({});
+    start_nodes(kOldHolders);
+    simulation.run_for(5s);
+    ASSERT_GT(get_map().ballot, 0U);
+  }
+
+  /// Returns what a leader of 0.1.0 makes of the current map. It hears no node, and drops the later releases' fields.
+  ClusterMap create_downgraded_map() {
+    ClusterMap map = get_map();
+    map.version += 2;
+    map.ballot = 0;
+    map.consumers.at(0).is_tenant_owned = false;
+    for (NodeInfo& node : map.nodes) {
+      node.state = NodeState::kDown;
+    }
+    return map;
+  }
+
+  /// The controller restarts with `map` in its store and on its own disk.
+  void restart_controller(const ClusterMap& map, uint8_t attachment_format = kFirstReleaseFormat) {
+    get_process("controller").kill();
+    edit_saved_map("controller", [&](ClusterMap& saved_map) { saved_map = map; });
+    const Bytes attachment = encode(attachment_format, Duration{}, HolderHealth{}, HolderHealth{});
+    stored_map = {encode_map_update({}, map, kNodeAudience, attachment)};
+    start("controller");
+    simulation.run_for(5s);
+  }
+};
+
+TEST_F(DowngradedMapTest, HoldersMapReplacesItWithEveryField) {
+  const ClusterMap downgraded_map = create_downgraded_map();
+  restart_controller(downgraded_map);
+  ASSERT_EQ(create_and_wait("other"), ExitCode::kSuccess);
+  EXPECT_EQ(get_problems(), "[]");
+  EXPECT_EQ(count_running_nodes(), 4);
+  EXPECT_GT(get_map().version, downgraded_map.version);
+  EXPECT_TRUE(get_map().consumers.at(0).is_tenant_owned);
+  EXPECT_THAT(list_consumers("controller"), ElementsAre("reader", "other"));
+}
+
+TEST_F(DowngradedMapTest, ItsEditIsDroppedOnlyByARecovery) {
+  ClusterMap downgraded_map = create_downgraded_map();
+  downgraded_map.revoked_credential_ids.emplace_back("0123456789abcdef");
+  restart_controller(downgraded_map);
+  EXPECT_EQ(create_and_wait("other"), ExitCode::kUnavailable);
+  EXPECT_THAT(get_problems(), HasSubstr("0.1.0"));
+  EXPECT_EQ(execute_request("recover").body["is_map_restored"], true);
+  ASSERT_EQ(create_and_wait("other"), ExitCode::kSuccess);
+  EXPECT_TRUE(get_map().consumers.at(0).is_tenant_owned);
+}
+
+TEST_F(DowngradedMapTest, PartitionThatItHasResetOnTheHoldersNeedsARecovery) {
+  const ClusterMap downgraded_map = create_downgraded_map();
+  kill_nodes({"controller", "ingress-0", "ingress-1", "ingress-2"});
+  for (const std::string& name : kOldHolders) {
+    edit_saved_map(name, [&](ClusterMap& map) {
+      map.version = downgraded_map.version;
+      PartitionInfo& partition = map.ingress_partitions.front();
+      partition = {.epoch = partition.epoch + 1, .holders = partition.holders};
+    });
+  }
+  restart_controller(downgraded_map);
+  start_nodes(kOldHolders);
+  simulation.run_for(5s);
+  EXPECT_EQ(create_and_wait("other"), ExitCode::kUnavailable);
+  EXPECT_THAT(get_problems(), HasSubstr("0.1.0"));
+  EXPECT_EQ(execute_request("recover").body["is_map_restored"], true);
+  EXPECT_EQ(create_and_wait("other"), ExitCode::kSuccess);
+}
+
+// Either map can come from a restored backup, whose run has abandoned the holders' map.
+TEST_F(DowngradedMapTest, HoldersMapReplacesNoMapOfALaterReleaseOrTerm) {
+  ClusterMap map = create_downgraded_map();
+  const uint64_t holder_version = get_map().version;
+  restart_controller(map, kSecondReleaseFormat);
+  EXPECT_EQ(get_map().version, holder_version);
+  map.version += 1s / 1us;
+  restart_controller(map);
+  EXPECT_EQ(get_map().version, holder_version);
+}
+
+TEST_F(DowngradedMapTest, LaterMapWithoutABallotStillReplacesIt) {
+  ClusterMap map = create_downgraded_map();
+  kill_nodes(kOldHolders);
+  for (const std::string& name : kOldHolders) {
+    edit_saved_map(name, [&](ClusterMap& saved_map) {
+      saved_map.version = map.version + 1;
+      saved_map.ballot = 0;
+    });
+  }
+  map.consumers.clear();
+  restart_controller(map);
+  start_nodes(kOldHolders);
+  simulation.run_for(5s);
+  ASSERT_EQ(create_and_wait("other"), ExitCode::kSuccess);
+  EXPECT_THAT(list_consumers(), ElementsAre("reader", "other"));
+}
+
 TEST_F(MapHistoryTest, RestoredMapFollowsTheAbandonedRunAfterAClockWasAhead) {
   const auto get_version = [this] { return nodes.at("ingress-2").agent.get_map()->version; };
   kill_nodes(kOldHolders);

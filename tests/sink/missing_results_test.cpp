@@ -401,6 +401,41 @@ TEST_F(MissingResultsTest, TrimOfFirstReleaseIsReportedButNotToItsConsumer) {
   EXPECT_TRUE(read_retained_results({.start_cursors = {headers[2].cursor}}).missing_results.empty());
 }
 
+/// Version 0.1.0 has deleted three results of "acme", which followed one of "globex".
+class OldTrimKnownIssue : public MissingResultsTest {
+ protected:
+  /// Returns the count of deletions that a reader of "acme" is told of, if it has only the first result.
+  size_t count_reported_deletions(bool has_other_consumer) {
+    store_results(0, 1, "globex");
+    if (has_other_consumer) {
+      consumers_.push_back({kConsumerId + 1, "other", "globex"});
+      set_map(0);
+      start_reader({.subscription = {kConsumerId + 1, "globex"}});
+      simulation_.run_for(1s);
+      readers_.clear();
+    }
+    store_results(0, 3);
+    const std::vector<ResultHeader> headers = consume_results();
+    delete_committed_results();
+    log_.lose_partition();
+    std::erase_if(log_.entries,
+                  [](const auto& entry) { return get_sink_entry_kind(entry.second.key) == SinkEntryKind::kTrim; });
+    log_.entries[++log_.last_index] = {.key = get_tenant_key("acme", SinkEntryKind::kTrim)};
+    log_.acquire_partition();
+    return read_retained_results({.subscription = {.tenant = "acme"}, .start_cursors = {headers.at(0).cursor}})
+        .missing_results.size();
+  }
+};
+
+TEST_F(OldTrimKnownIssue, OldDeletionIsReportedToARestoredReader) {
+  EXPECT_EQ(count_reported_deletions(false), 1U);
+}
+
+TEST_F(OldTrimKnownIssue, OldDeletionBesideAnotherTenantsCursorIsReported) {
+  const size_t deletion_count = count_reported_deletions(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deletion_count, 1U), "Which is: 0");
+}
+
 TEST_F(MissingResultsTest, TrimOfFirstReleaseIsNotReportedAfterARestore) {
   store_results(0, 3);
   const EntryIndex last_deleted_index = consume_results().back().cursor.index;
