@@ -635,6 +635,20 @@ TEST_F(MissingResultsTest, DeletionsOfManyTenantsShareEntries) {
 
 using SinkKnownIssue = MissingResultsTest;
 
+TEST_F(SinkKnownIssue, GenerationThatAnEarlierReleaseHadExpiredIsNoRestore) {
+  RouteOpen old_open = describe_route(1);
+  old_open.analysis_revision = 0;
+  open_route(old_open);
+  start_from_disks(1000);
+  RouteOpen new_open = describe_route(2);
+  new_open.stream = old_open.stream;
+  ScriptedRoute& route = open_route(new_open);
+  route.send_result({}, "0\n");
+  ASSERT_TRUE(wait_until([&] { return route.progress.committed_count == 1; }));
+  const RecordingReader& reader = read_retained_results();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reader.missing_results.empty()), "missing_results");
+}
+
 TEST_F(SinkKnownIssue, FormerTenantTakesNoLogSpace) {
   finish_and_release_streams(1);
   consumers_.clear();
