@@ -9,7 +9,7 @@
 **Fix.** It counts like a closed generation.
 
 **Not changed.** `is_overtaken` and `is_ledger_stale` also skip such generations. They use the highest possible end, which can be too high if an abort precedes a gap, so counting them could withhold unsent input.
-By the code, a spool that a power loss has cut now falls under the fixed rule. A restored ledger whose files differ from an aborted generation's can still repeat some, as documented, but may lack the notice. Neither case was run.
+By the code, a spool that a power loss has cut now falls under the fixed rule. A restored ledger whose files differ from an aborted generation's can still repeat some, as documented, but may lack the notice. The first case was not run; the second [was reproduced later](bug-outdated-ledger-after-an-abort.md).
 
 **Cost.** A shorter input with new packets is refused after an abort too, as it is after a close.
 

@@ -7,6 +7,7 @@
 **Cause.** The cursor has only a name and a modification time, and both had to match. Without a match and without `--follow` the cursor is ignored, but it still suppressed the notice of a missing ledger.
 
 **Fix.** A file is also the cursor's if it has that time, that name with a suffix after a dot, and a change time after the cursor's write. Ignoring the cursor gives a notice while older files are unsent.
+That rule lost files, and [now accepts only `.gz` and `.zst`](bug-zt1-unsent-file-taken-for-a-cursor-file.md).
 
 **Cost.** If the older files were compressed too, a run without `--follow` now [withholds and names them](bug-op8-late-file-at-upgrade.md), as one with it does. Before, it sent nothing twice if the whole directory still matched its generation.
 

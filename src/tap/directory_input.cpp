@@ -155,17 +155,17 @@ class DirectoryReader {
     const auto get_position = [this](uint64_t file_id) { return index_.get_position(*index_.find_file(file_id)); };
     std::ranges::sort(queue_, &FileCursor::is_before, get_position);
     const int64_t cursor_time_ns = ledger_.load_released_time_ns();
-    // A rename or a compression keeps the modification time, and sets the change time.
-    const auto is_renamed_cursor_file = [&](uint64_t file_id) {
+    // A compression keeps the modification time, and sets the change time. Any other suffix may be an unsent file's.
+    const auto is_compressed_cursor_file = [&](uint64_t file_id) {
       const FileCursor position = get_position(file_id);
       return position.modification_time_ns == cursor->modification_time_ns &&
-             position.name.starts_with(cursor->name + '.') &&
+             (position.name == cursor->name + ".gz" || position.name == cursor->name + ".zst") &&
              index_.find_file(file_id)->status.change_time_ns > cursor_time_ns;
     };
     auto [first, last] = std::ranges::equal_range(queue_, *cursor, &FileCursor::is_before, get_position);
-    if (const auto renamed = std::find_if(first, queue_.end(), is_renamed_cursor_file);
-        first == last && renamed != queue_.end()) {
-      std::rotate(first, renamed, renamed + 1);
+    if (const auto compressed = std::find_if(first, queue_.end(), is_compressed_cursor_file);
+        first == last && compressed != queue_.end()) {
+      std::rotate(first, compressed, compressed + 1);
       ++last;
     }
     // Without --follow that version ignored the cursor, so it may be of another directory with the same name.

@@ -206,7 +206,10 @@ void PrefixVerifier::remove_contradicted_candidates(const InputChunk& fragment) 
 }
 
 bool PrefixVerifier::may_be_continuation(const Generation& generation) const {
-  return continuation_ && !generation.hint && !generation.match_offset &&
+  // An abort can discard all that `send` has added to a library's generation, and leaves its mapping of this input.
+  const bool may_have_stale_mapping =
+      generation.has_lost_data && has_compared_first_packet_ && !generation.has_other_start;
+  return continuation_ && (!generation.hint || may_have_stale_mapping) && !generation.match_offset &&
          generation.generation > continuation_->predecessor &&
          (continuation_->byte_count < kStreamHeadBytes ||
           have_equal_heads(continuation_->checksum, generation.position.stream_checksum));

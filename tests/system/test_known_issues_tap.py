@@ -41,10 +41,13 @@ from test_tap_directory import (
 )
 from test_tap_identity import write_capture
 from test_tap_incomplete_generations import (
+    abort_extension_of_a_python_continuation,
     accept_without_results,
     block_hint_files,
     recover_from_loss_of_ingress,
     send_and_expire_directory,
+    send_in_small_chunks,
+    send_with_an_outdated_ledger,
 )
 from test_tap_recovery import start_tap, write_input
 
@@ -251,3 +254,25 @@ def test_removed_file_of_a_released_cursor_repeats_no_older_one(cluster: Cluster
     (directory / "part0").unlink()
     cluster.run(*arguments)
     assert read_delivery(cluster, "rotation").counts == {"part1": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unsent file can have that name and those times")
+def test_renamed_file_of_a_released_cursor_is_not_repeated(cluster: Cluster, directory: Path) -> None:
+    arguments = install_released_cursor(directory, "older", "part0", "part0-unsent")
+    (directory / "part0").rename(directory / "part0.pcap")
+    cluster.run(*arguments)
+    assert read_delivery(cluster, "rotation").counts == {"part0-unsent": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mapping of `send` replaces Python's first packet")
+def test_input_that_ends_in_the_head_of_an_aborted_continuation(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("query", 300)
+    abort_extension_of_a_python_continuation(cluster, tmp_path, names)
+    send_in_small_chunks(cluster, tmp_path, names[:150])
+    assert read_delivery(cluster).counts == dict.fromkeys(names[:200], 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an aborted generation never shows that a ledger is old")
+def test_outdated_ledger_reports_repeats_after_an_abort(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
+    stderr = send_with_an_outdated_ledger(cluster, directory, tmp_path, "abort")
+    assert "is repeated" in stderr or max(read_delivery(cluster).counts.values()) == 1

@@ -808,23 +808,43 @@ def install_released_cursor(directory: Path, *file_names: str) -> tuple[str | Pa
     return "send", "--stream", "rotation", "--spool-directory", archive / "spool", directory
 
 
-@pytest.mark.parametrize("is_compressed", [False, True])
-def test_renamed_file_of_a_released_cursor_is_not_repeated(
-    cluster: Cluster, directory: Path, is_compressed: bool
-) -> None:
+def compress_file(path: Path, suffix: str = ".gz") -> None:
+    """Keeps the modification time, as `gzip` does. The tap detects the format by the content, whatever `suffix` is."""
+    status, compressed_path = path.stat(), path.with_name(path.name + suffix)
+    compressed_path.write_bytes(gzip.compress(path.read_bytes()))
+    os.utime(compressed_path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    path.unlink()
+
+
+@pytest.mark.parametrize("suffix", [".gz", ".zst"])
+def test_compressed_file_of_a_released_cursor_is_not_repeated(cluster: Cluster, directory: Path, suffix: str) -> None:
     # The unsent file sorts between the old name and the new one.
     arguments = install_released_cursor(directory, "older", "part0", "part0-unsent")
-    path = (directory / "part0").rename(directory / ("part0.gz" if is_compressed else "part0.pcap"))
-    if is_compressed:
-        path.write_bytes(gzip.compress(path.read_bytes()))
-        os.utime(path, (1_700_000_000,) * 2)
+    compress_file(directory / "part0", suffix)
     cluster.run(*arguments)
     assert read_delivery(cluster, "rotation").counts == {"part0-unsent": 1}
 
 
+@pytest.mark.parametrize("is_compressed", [False, True])
+@pytest.mark.parametrize("unsent_name", ["part0.1", "part0.pcap"])
+def test_unsent_file_is_not_taken_for_that_of_a_released_cursor(
+    cluster: Cluster, directory: Path, unsent_name: str, is_compressed: bool
+) -> None:
+    arguments = install_released_cursor(directory, "part0", unsent_name)
+    if is_compressed:
+        compress_file(directory / "part0")
+        compress_file(directory / unsent_name)
+    else:
+        (directory / "part0").unlink()
+        (directory / unsent_name).chmod(0o640)
+    cluster.run(*arguments)
+    assert read_delivery(cluster, "rotation").counts == {unsent_name: 1}
+
+
 def test_removed_file_of_a_released_cursor_is_reported(cluster: Cluster, directory: Path) -> None:
     # An unchanged file is not the cursor's, whatever its name.
-    arguments = install_released_cursor(directory, "older", "part0", "part0.1")
+    arguments = install_released_cursor(directory, "older", "part0", "part0.1", "part0.gz")
     (directory / "part0").unlink()
     assert ["may be repeated" in cluster.run(*arguments).stderr for _ in range(2)] == [True, False]
-    assert read_delivery(cluster, "rotation").counts["part0.1"] == 1
+    counts = read_delivery(cluster, "rotation").counts
+    assert counts["part0.1"] == counts["part0.gz"] == 1

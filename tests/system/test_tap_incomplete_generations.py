@@ -13,7 +13,7 @@ from conftest import TIMEOUT_S, Cluster, ExitCode, wait_until
 from numbered_packets import build_capture, build_records, check_delivery, make_names, read_delivery, wait_for_query
 from stream_results import SMALL_CLUSTER
 from test_reader_restore import create_backup, restore_backup
-from test_tap_identity import write_capture
+from test_tap_identity import restore_state, write_capture
 from test_tap_recovery import Tap, finish_tap, leave_spool, list_segments, start_tap, wait_for_message, write_input
 from test_tap_spool import wait_until_released
 
@@ -618,3 +618,48 @@ def test_send_withholds_a_shorter_copy_of_an_ended_generation(
             assert send_from_other_host(cluster, tmp_path, names[:count])[0] == ExitCode.BAD_INPUT
     cluster.run("send", "-", input=build_capture(names), text=False)
     assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+def abort_extension_of_a_python_continuation(cluster: Cluster, tmp_path: Path, names: list[str]) -> None:
+    """Python delivers 100 of `names` in each of two generations. An abort discards the 100 that `send` adds."""
+    send_with_python(cluster, names[:100])
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "stdin") as tap:
+        tap.open_next_generation()
+        tap.send_chunk(build_capture(names[100:200]))
+    wait_for_query(cluster, names[199])
+    abort_with_loss(cluster, "stdin", lambda: send_from_other_host(cluster, tmp_path, names[:300]))
+
+
+def send_in_small_chunks(cluster: Cluster, tmp_path: Path, names: list[str]) -> int:
+    (tmp_path / "stdin").write_bytes(build_capture(names))
+    return cluster.run("send", "--chunk-bytes", 1000, tmp_path / "stdin", check=False).returncode
+
+
+def test_rerun_finds_a_python_continuation_whose_extension_was_aborted(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("query", 400)
+    abort_extension_of_a_python_continuation(cluster, tmp_path, names)
+    assert send_in_small_chunks(cluster, tmp_path, names[:190]) == ExitCode.BAD_INPUT
+    for batch in (names, names, [*names[:100], "other"]):
+        assert send_in_small_chunks(cluster, tmp_path, batch) == 0
+    assert read_delivery(cluster).counts == dict.fromkeys([*names, "other"], 1)
+
+
+def send_with_an_outdated_ledger(cluster: Cluster, directory: Path, tmp_path: Path, command: str) -> str:
+    """`stream command` ends a generation with two files that the ledger lacks; the first is gone. Returns stderr."""
+    write_capture(directory, 0)
+    cluster.run("send", directory)
+    shutil.copytree(tmp_path / "state", tmp_path / "backup")
+    names = write_capture(directory, 1) + write_capture(directory, 2, 50)
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+    wait_for_query(cluster, names[-1])
+    tap.kill()
+    tap.wait()
+    cluster.run("stream", command, directory.name)
+    restore_state(tmp_path)
+    (directory / "1.pcap").unlink()
+    write_capture(directory, 3)
+    return cluster.run("send", directory).stderr
+
+
+def test_outdated_ledger_reports_possible_repeats(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
+    assert "is repeated" in send_with_an_outdated_ledger(cluster, directory, tmp_path, "close")
