@@ -206,8 +206,15 @@ void ResultPartition::bound_old_trims() {
     }
   }
   for (auto& [key, trim] : trims_) {
-    for (auto cursor = cursors_.begin(); trim.tenant.empty() && cursor != cursors_.end(); ++cursor) {
-      trim.last_index = std::min(trim.last_index, cursor->second);
+    if (!trim.tenant.empty()) {
+      continue;
+    }
+    for (const ConsumerInfo& consumer : context_.map.get().consumers) {
+      const auto cursor = cursors_.find(consumer.id);
+      if (cursor != cursors_.end() &&
+          (consumer.tenant.empty() || get_tenant_key(consumer.tenant, Kind::kTrim) == key)) {
+        trim.last_index = std::min(trim.last_index, cursor->second);
+      }
     }
   }
 }

@@ -402,7 +402,7 @@ TEST_F(MissingResultsTest, TrimOfFirstReleaseIsReportedButNotToItsConsumer) {
 }
 
 /// Version 0.1.0 has deleted three results of "acme", which followed one of "globex".
-class OldTrimKnownIssue : public MissingResultsTest {
+class OldTrimTest : public MissingResultsTest {
  protected:
   /// Returns the count of deletions that a reader of "acme" is told of, if it has only the first result.
   size_t count_reported_deletions(bool has_other_consumer) {
@@ -427,13 +427,12 @@ class OldTrimKnownIssue : public MissingResultsTest {
   }
 };
 
-TEST_F(OldTrimKnownIssue, OldDeletionIsReportedToARestoredReader) {
+TEST_F(OldTrimTest, OldDeletionIsReportedToARestoredReader) {
   EXPECT_EQ(count_reported_deletions(false), 1U);
 }
 
-TEST_F(OldTrimKnownIssue, OldDeletionBesideAnotherTenantsCursorIsReported) {
-  const size_t deletion_count = count_reported_deletions(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deletion_count, 1U), "Which is: 0");
+TEST_F(OldTrimTest, OldDeletionBesideAnotherTenantsCursorIsReported) {
+  EXPECT_EQ(count_reported_deletions(true), 1U);
 }
 
 TEST_F(MissingResultsTest, TrimOfFirstReleaseIsNotReportedAfterARestore) {

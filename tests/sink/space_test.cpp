@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/sink/sink_fixture.h"
 
 namespace eagerpipe {
@@ -176,6 +178,29 @@ TEST_F(SpaceTest, FormerIngressPrimaryCannotFinishNewerStream) {
   report_epoch_.reset();
   simulation_.run_for(5s);
   EXPECT_EQ(get_status()["stored_stream_count"], 0);
+}
+
+class SpaceKnownIssue : public SpaceTest {
+ protected:
+  /// Whether a tenant with a connected consumer and no recent result can open a stream in a nearly full log.
+  bool can_open_beside_idle_streams(uint64_t idle_count) {
+    start_reader();
+    for (uint64_t number = 1; number <= idle_count; ++number) {
+      EXPECT_TRUE(open_route(describe_route(number)).attached);
+    }
+    log_.backup_bytes = log_.capacity_bytes / 100 * 81;
+    simulation_.run_for(1min);
+    return open_route(describe_route(idle_count + 1)).attached.has_value();
+  }
+};
+
+TEST_F(SpaceKnownIssue, QuietTenantWithFewStreamsOpensAnother) {
+  EXPECT_TRUE(can_open_beside_idle_streams(4));
+}
+
+TEST_F(SpaceKnownIssue, QuietTenantWithManyStreamsOpensAnother) {
+  const bool is_attached = can_open_beside_idle_streams(200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_attached), "is_attached");
 }
 
 }  // namespace
