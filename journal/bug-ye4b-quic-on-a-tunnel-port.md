@@ -16,7 +16,7 @@ False flows in a million random 1,200-byte packets from port 443:
 | Before | 2,017 | 522 | 508 | 244 | 13 | 13 | 2 | 1 | 0 |
 | After | 0 | 0 | 0 | 0 | 0 | 0 | 2 | 1 | 0 |
 
-**Cost.** A real tunnel packet that fails these checks counts in its outer flow, as does an inner length of 0 from segmentation offload in MPLS, LISP, Teredo or a Juniper mirror.
+**Cost.** A real tunnel packet that fails these checks counts in its outer flow. So did an inner length of 0 from segmentation offload, until [ZA4](bug-za4-offloaded-packet-in-a-tunnel.md).
 The results of the 61 public captures are unchanged.
 
 **Open.** About one in a million encrypted packets has the EtherType and IP version of a VXLAN or GRE packet. A length check was not tried there, because mirrors cut their inner packets.

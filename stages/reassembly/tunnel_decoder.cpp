@@ -214,7 +214,9 @@ DecodeStatus enter_unmarked_tunnel(TunnelType tunnel_type, uint32_t tunnel_id, u
   // it.
   const bool has_server_port = std::min(packet.source_port, packet.destination_port) < kMinUserPort;
   const size_t max_trailer_bytes = ether_type == kEtherBridged ? SIZE_MAX : has_server_port ? 0 : kMaxTrailerBytes;
-  if (const size_t size = get_ip_packet_size(ip_bytes);
+  // Segmentation offload leaves the length 0.
+  const bool has_length = load16(ip_bytes, inner.ip_version == 4 ? 2 : 4) != 0;
+  if (const size_t size = has_length ? get_ip_packet_size(ip_bytes) : ip_bytes.get_size();
       size > ip_bytes.get_size() || ip_bytes.get_size() - size > max_trailer_bytes) {
     return kDecoded;
   }

@@ -236,6 +236,15 @@ TEST(Encapsulation, RequiresAFittingLengthInAnUnmarkedTunnel) {
   EXPECT_EQ(get_tunnel_type(443, 7932, make_zeros(12) + make_inner_frame() + make_zeros(100)), kHpErm);
 }
 
+TEST(Encapsulation, DecodesAnOffloadedPacketInAnUnmarkedTunnel) {
+  const std::string datagram = make_udp(40000, 9, std::string(100, 'x'));
+  for (const std::string& packet : {make_ipv4(kUdp, datagram).replace(2, 2, make_zeros(2)),
+                                    make_ipv6(kUdp, datagram).replace(4, 2, make_zeros(2))}) {
+    const auto report = reassemble(PcapBuilder().add(make_frame(wrap_in_udp(4341, make_zeros(8) + packet))).bytes);
+    EXPECT_EQ(report.flows.at(0).identity.tunnel_type, TunnelType::kLisp);
+  }
+}
+
 TEST(Encapsulation, KeepsL2tpWithAWrongLengthAsUdp) {
   const std::string payload = encode16(0x4002) + encode16(30'000) + encode32(7) + encode8(0x21) + make_inner_packet();
   const auto report = reassemble(PcapBuilder().add(make_frame(wrap_in_udp(1701, payload))).bytes);
