@@ -10,6 +10,8 @@
 that one has unread bytes. An upload also waits while that one catches up, by the rule of [NE12](bug-ne12-concurrent-connections.md), because the end may still be on the network.
 A connection that has sent 16 MiB during such waits was not closed, and is not waited for again. One that has started never waits for this reason.
 
+[ZA1](bug-za1-waits-of-connections-add-up.md) and [ZA3](bug-za3-upload-whose-start-is-late.md) have since changed these rules.
+
 **Rejected, not built.** Waiting only for a connection whose FIN has arrived: the FIN is behind the bytes in the sender's buffer. Merging all connections by packet time:
 each would wait for the slowest for as long as they run.
 

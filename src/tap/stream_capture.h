@@ -38,6 +38,8 @@ class StreamCapture {
 
   /// The last packet arrived when it was captured, so the capture is no replay and has no backlog.
   bool is_current() const { return is_current_; }
+  /// Whether a packet with `packet_time` that arrives now is current.
+  static bool is_current_time(Duration packet_time);
   bool has_partial_record() const {
     return cutter_.get_buffered_bytes() > 0 || (filter_ && filter_->ends_inside_record());
   }

@@ -66,6 +66,7 @@ void StreamSet::read_streams(int listener) {
     if (!stream->is_held && is_readable) {
       has_ended = read_stream(*stream);
     } else if (!stream->is_held && is_grace_over(*stream)) {
+      record_wait_timeout(*stream);
       finish_stream(*stream);
       has_ended = true;
     }
@@ -90,7 +91,6 @@ void StreamSet::update_holds() {
   Duration earliest_time = Duration::max();
   Duration earliest_replay_time = Duration::max();
   for (Stream& stream : streams_) {
-    stream.is_awaited = false;
     if (!is_active(stream, now)) {
       continue;
     }
@@ -103,16 +103,24 @@ void StreamSet::update_holds() {
     }
   }
   for (Stream& stream : streams_) {
+    if (std::exchange(stream.is_awaited, false) && !may_have_unread_end(stream, true, now)) {
+      record_wait_timeout(stream);
+    }
+  }
+  // A stream's time limit starts at its release, so this bounds the time to stop.
+  const bool may_hold = !stop_time_ || now < *stop_time_ + kMaxBacklogTime;
+  for (Stream& stream : streams_) {
     if (!is_active(stream, now)) {
       continue;
     }
-    bool is_held =
-        !stream.capture.is_current() && *stream.packet_time - kMaxPacketTimeDifference > earliest_replay_time;
-    if (Stream* predecessor = is_held || stream.has_spooled_packet ? nullptr : find_predecessor(stream, now)) {
+    const bool is_current =
+        stream.has_spooled_packet ? stream.capture.is_current() : StreamCapture::is_current_time(*stream.packet_time);
+    bool is_held = may_hold && !is_current && *stream.packet_time - kMaxPacketTimeDifference > earliest_replay_time;
+    if (Stream* predecessor = may_hold && !is_held ? find_predecessor(stream, now) : nullptr) {
       predecessor->is_awaited = is_held = true;
     }
     if (std::exchange(stream.is_held, is_held)) {
-      stream.read_time = stream.first_read_time = now;
+      stream.release_time = stream.read_time = stream.first_read_time = now;
     }
     if (is_held) {
       continue;
@@ -131,18 +139,32 @@ void StreamSet::update_holds() {
 }
 
 StreamSet::Stream* StreamSet::find_predecessor(const Stream& stream, TimePoint now) {
+  if (!stream.is_upload || stream.has_spooled_packet) {
+    return nullptr;
+  }
   for (auto earlier = streams_.begin(); &*earlier != &stream; ++earlier) {
-    const bool may_be_closed = earlier->awaited_bytes <= kMaxBacklogBytes;
-    if (earlier->is_held || earlier->peer_host != stream.peer_host || earlier->packet_time > stream.packet_time ||
-        !may_be_closed) {
-      continue;
-    }
-    // A stream that may be live does not wait for bytes that have yet to arrive.
-    if ((stream.is_upload && is_active(*earlier, now) && is_catching_up(*earlier, now)) || has_input(earlier->reader)) {
+    if (!earlier->is_held && earlier->peer_host == stream.peer_host && earlier->packet_time <= stream.packet_time &&
+        may_have_unread_end(*earlier, stream.waits_for_bytes_in_flight, now)) {
       return &*earlier;
     }
   }
   return nullptr;
+}
+
+bool StreamSet::may_have_unread_end(const Stream& stream, bool includes_bytes_in_flight, TimePoint now) {
+  const bool is_sending = stream.packet_time ? is_active(stream, now) && is_catching_up(stream, now)
+                                             : now - stream.first_read_time < kMaxActiveIdleTime;
+  return stream.awaited_bytes <= kMaxBacklogBytes &&
+         ((includes_bytes_in_flight && is_sending) || has_input(stream.reader));
+}
+
+void StreamSet::record_wait_timeout(const Stream& predecessor) {
+  if (!predecessor.release_time) {
+    return;
+  }
+  for (Stream& stream : streams_) {
+    stream.waits_for_bytes_in_flight &= stream.peer_host != predecessor.peer_host;
+  }
 }
 
 bool StreamSet::is_active(const Stream& stream, TimePoint now) {
@@ -174,7 +196,7 @@ bool StreamSet::read_stream(Stream& stream) {
   if (!stream.packet_time) {
     stream.packet_time = stream.capture.find_packet_time();
     stream.first_packet_time = stream.packet_time.value_or(0s);
-    stream.first_read_time = stream.read_time;
+    stream.first_read_time = stream.packet_time ? stream.read_time : stream.first_read_time;
     stream.is_upload = stream.packet_time && *stream.packet_time < stream.open_wall_time - kMaxLiveStartDelay;
     may_get_backlog_ |= stream.is_upload;
     update_holds();
@@ -189,7 +211,7 @@ bool StreamSet::read_stream(Stream& stream) {
   if (!stop_time_) {
     stream.raw_bytes_at_stop = stream.reader.get_raw_bytes();
   } else if (stream.reader.get_raw_bytes() - stream.raw_bytes_at_stop > kMaxBacklogBytes ||
-             (has_backlog(stream) && stream.read_time > *stop_time_ + kMaxBacklogTime)) {
+             (has_backlog(stream) && stream.read_time > get_drain_start_time(stream) + kMaxBacklogTime)) {
     context_.reporter.report_failure(
         {ExitCode::kFailure, fmt::format("{:?} is still being written; the rest is not read", stream.name)});
     finish_stream(stream);
@@ -216,9 +238,13 @@ bool StreamSet::has_backlog(const Stream& stream) const {
   return stream.packet_time < stop_wall_time_ && !stream.clock.has_sent_until(*stop_time_);
 }
 
+TimePoint StreamSet::get_drain_start_time(const Stream& stream) const {
+  return std::max(*stop_time_, stream.release_time.value_or(*stop_time_));
+}
+
 bool StreamSet::is_grace_over(const Stream& stream) const {
-  return stop_time_ && Clock::now() - kStopGracePeriod >=
-                           (has_backlog(stream) ? std::max(*stop_time_, stream.read_time) : *stop_time_);
+  return stop_time_ && Clock::now() - kStopGracePeriod >= (has_backlog(stream) ? std::max(*stop_time_, stream.read_time)
+                                                                               : get_drain_start_time(stream));
 }
 
 void StreamSet::advance_quiet_time() {

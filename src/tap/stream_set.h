@@ -36,14 +36,19 @@ class StreamSet {
     /// What was read before the request to stop.
     uint64_t raw_bytes_at_stop = 0;
     TimePoint read_time{};
-    /// That of StreamCapture::find_packet_time, and its first value with the time of that read.
+    /// That of StreamCapture::find_packet_time, and its first value with the time of that read (until then, of the
+    /// connection).
     std::optional<Duration> packet_time{};
     Duration first_packet_time{};
-    TimePoint first_read_time{};
+    TimePoint first_read_time = std::chrono::steady_clock::now();
     /// Its first packet precedes its connection.
     bool is_upload = false;
     bool is_held = false;
+    /// The end of its last hold.
+    std::optional<TimePoint> release_time{};
     bool has_spooled_packet = false;
+    /// Without it, the stream waits only while a predecessor has unread bytes.
+    bool waits_for_bytes_in_flight = true;
     /// A later stream waits for its end, and the raw bytes that were read during such waits.
     bool is_awaited = false;
     uint64_t awaited_bytes = 0;
@@ -57,6 +62,11 @@ class StreamSet {
   /// A sender's close returns while the kernel still has its bytes, so its next connection overlaps that one. Returns
   /// an earlier stream that `stream` may continue in this way and must wait for, or null.
   Stream* find_predecessor(const Stream& stream, TimePoint now);
+  /// Whether `stream` may be closed with bytes that are unread or, with `includes_bytes_in_flight`, yet to arrive.
+  static bool may_have_unread_end(const Stream& stream, bool includes_bytes_in_flight, TimePoint now);
+  /// A wait for `predecessor` has ended without its close. A release restarts a stream's timeout, so the timeouts of
+  /// held streams would add up; the first to expire therefore ends its host's current waits for bytes in flight.
+  void record_wait_timeout(const Stream& predecessor);
   static bool is_active(const Stream& stream, TimePoint now);
   /// Whether its packet time advances at least twice as fast as the clock, or it has only just started.
   static bool is_catching_up(const Stream& stream, TimePoint now);
@@ -66,6 +76,8 @@ class StreamSet {
   /// Its packets are from before the request to stop, so its writer may have more of them.
   bool has_backlog(const Stream& stream) const;
   void record_end(const Stream& stream);
+  /// The start of the stream's time limits after the request to stop. They exclude the time for which it is held.
+  TimePoint get_drain_start_time(const Stream& stream) const;
   bool is_grace_over(const Stream& stream) const;
 
   const LiveContext& context_;

@@ -6,6 +6,7 @@ import struct
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -215,6 +216,74 @@ def test_concurrent_sender_does_not_wait_for_an_upload(cluster: Cluster, is_live
             if select.select([second], [], [], 0.3)[0]:
                 return
     pytest.fail("the tap has not closed the second connection while the upload was catching up")
+
+
+def test_upload_waits_for_the_start_of_the_previous_one(cluster: Cluster) -> None:
+    """The first segment of the first file is retransmitted."""
+    tap = start_listener(cluster)
+    with open_connection(cluster) as first:
+        with open_connection(cluster) as second:
+            second.sendall(PCAP_HEADER + build_record("next", 10**9 + 5))
+        time.sleep(0.2)
+        first.sendall(PCAP_HEADER + build_record("start", 10**9))
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    check_ordered_delivery(cluster, ["start", "next"])
+
+
+def test_connection_without_a_packet_does_not_block_a_later_upload(cluster: Cluster) -> None:
+    start_listener(cluster)
+    with open_connection(cluster) as first, open_connection(cluster) as second:
+        first.sendall(PCAP_HEADER)
+        second.sendall(PCAP_HEADER + build_record("upload", 10**9))
+        wait_for_query(cluster, "upload")
+
+
+def send_unclosed_uploads(cluster: Cluster, stack: ExitStack, interval_s: int = 0) -> list[str]:
+    """Each is larger than one read of the tap, and ends with a query. Returns the queries."""
+    names = make_names("upload", 40)
+    for index, name in enumerate(names):
+        time_s = 10**9 + index * interval_s
+        # An unknown IP version gives no event for each packet.
+        records = (struct.pack("<4I", time_s, 0, 1000, 1000) + bytes([1] * 1000)) * 300
+        connection = stack.enter_context(open_connection(cluster))
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+        connection.sendall(PCAP_HEADER + records + build_record(name, time_s))
+    return names
+
+
+def test_waits_for_idle_connections_do_not_add_up(cluster: Cluster) -> None:
+    """A timeout of 2 s for each connection would take 78 s."""
+    start_listener(cluster)
+    with ExitStack() as stack:
+        start_time = time.monotonic()
+        wait_for_query(cluster, send_unclosed_uploads(cluster, stack)[-1])
+        assert time.monotonic() - start_time < 20
+
+
+@pytest.mark.parametrize(("interval_s", "timeout_s"), [(0, 20), (3600, 90)], ids=["same_time", "different_hours"])
+def test_signal_takes_the_backlog_of_held_connections(cluster: Cluster, interval_s: int, timeout_s: int) -> None:
+    tap = start_listener(cluster)
+    with ExitStack() as stack:
+        names = send_unclosed_uploads(cluster, stack, interval_s)
+        tap.terminate()
+        assert tap.wait(timeout_s) == 0
+    check_delivery(cluster, names)
+
+
+def test_live_sender_that_connects_during_a_replay_is_not_held(cluster: Cluster) -> None:
+    start_listener(cluster)
+    with open_connection(cluster) as replay, open_connection(cluster) as live:
+        replay.sendall(PCAP_HEADER + build_record("replay", 10**9))
+        wait_for_query(cluster, "replay")
+        replay.sendall(build_record("replay", 10**9 + 1))
+        live.sendall(PCAP_HEADER + build_record("live", int(time.time())))
+        live.shutdown(socket.SHUT_WR)
+        for offset_s in range(2, 100):
+            replay.sendall(build_record("replay", 10**9 + offset_s))
+            if select.select([live], [], [], 0.1)[0]:
+                return
+    pytest.fail("the tap has not closed the live connection while the replay was catching up")
 
 
 def send_after_an_empty_connection(cluster: Cluster, is_reset: bool) -> int:
