@@ -127,6 +127,8 @@ CaptureFile::UnreadPackets CaptureFile::pass_unread_packets(
     return UnreadPackets::kNone;
   }
   CaptureFile file = create_record_reader();
+  // The new capture may grow meanwhile. That ends the rest only if it reaches the last bytes that were read.
+  file.content_.limit_head(*new_capture_end_);
   const uint64_t read_offset = tail.first.packet_header.offset;
   const bool has_read_end = content_.has_range(tail.first.packet_header);
   const int64_t end_time_ns = new_capture_time_ns_.value_or(INT64_MAX);

@@ -22,6 +22,8 @@ from numbered_packets import (
 )
 from stream_results import SMALL_CLUSTER
 from test_tap_connections import (
+    follow_a_peer_that_closes,
+    get_address,
     open_connection,
     send_after_an_empty_connection,
     send_overlapping_uploads,
@@ -29,6 +31,7 @@ from test_tap_connections import (
 )
 from test_tap_directory import (
     build_cycle,
+    count_repeats_after_a_kill_within_a_rest,
     follow_ring_from_within_a_cycle,
     install_released_cursor,
     overwrite_an_unread_cycle,
@@ -276,3 +279,13 @@ def test_input_that_ends_in_the_head_of_an_aborted_continuation(cluster: Cluster
 def test_outdated_ledger_reports_repeats_after_an_abort(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
     stderr = send_with_an_outdated_ledger(cluster, directory, tmp_path, "abort")
     assert "is repeated" in stderr or max(read_delivery(cluster).counts.values()) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger gets a file's tail only at the file's end")
+def test_kill_within_a_rest_whose_read_end_is_overwritten(cluster: Cluster, directory: Path) -> None:
+    assert count_repeats_after_a_kill_within_a_rest(cluster, directory, new_packet_count=13) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty outgoing connection counts as a health check")
+def test_peer_that_closes_without_a_byte_is_reported(cluster: Cluster) -> None:
+    assert get_address(cluster)[0] in follow_a_peer_that_closes(cluster, b"")

@@ -3,6 +3,7 @@
 import select
 import socket
 import struct
+import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -313,3 +314,20 @@ def test_connection_without_a_file_header_is_bad_input(cluster: Cluster, content
         assert connection.recv(1) == b""
     tap.terminate()
     assert tap.wait(TIMEOUT_S) == ExitCode.BAD_INPUT
+
+
+def follow_a_peer_that_closes(cluster: Cluster, content: bytes) -> str:
+    """The peer closes each connection after `content`. Returns the tap's stderr."""
+    with socket.create_server(get_address(cluster)) as server:
+        server.settimeout(TIMEOUT_S)
+        address = "{}:{}".format(*get_address(cluster))
+        tap = cluster.start("send", "--stream", "name", "--follow", "--connect", address, stderr=subprocess.PIPE)
+        for _ in range(3):
+            with server.accept()[0] as connection:
+                connection.sendall(content)
+        tap.terminate()
+        return tap.communicate(timeout=TIMEOUT_S)[1].decode()
+
+
+def test_peer_that_closes_within_the_file_header_is_reported(cluster: Cluster) -> None:
+    assert get_address(cluster)[0] in follow_a_peer_that_closes(cluster, PCAP_HEADER[:1])

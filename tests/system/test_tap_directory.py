@@ -848,3 +848,55 @@ def test_removed_file_of_a_released_cursor_is_reported(cluster: Cluster, directo
     assert ["may be repeated" in cluster.run(*arguments).stderr for _ in range(2)] == [True, False]
     counts = read_delivery(cluster, "rotation").counts
     assert counts["part0.1"] == counts["part0.gz"] == 1
+
+
+REST_NAMES = [f"old-{index:04}" for index in range(2000)]
+
+
+def overwrite_unread_rest(directory: Path, packet_count: int) -> list[str]:
+    names = [f"new-{index:04}" for index in range(packet_count)]
+    overwrite_in_place(directory / "ring0", build_cycle(20, names, b"x" * 1000))
+    return names
+
+
+def start_within_an_unread_rest(
+    cluster: Cluster, directory: Path, new_packet_count: int, rate_mbit_s: float
+) -> subprocess.Popen[bytes]:
+    """A run has read 10 of REST_NAMES. The returned tap is sending the other 2 MB, and its spool holds a tenth."""
+    (directory / "ring0").write_bytes(build_cycle(10, REST_NAMES[:10], b"x" * 1000))
+    cluster.run("send", directory)
+    overwrite_in_place(directory / "ring0", build_cycle(10, REST_NAMES, b"x" * 1000))
+    overwrite_unread_rest(directory, new_packet_count)
+    options = "--spool-bytes", 200_000, "--chunk-bytes", 20_000, "--rate-mbit-s", rate_mbit_s
+    tap = cluster.start("send", *options, directory)
+    wait_for_query(cluster, REST_NAMES[20])
+    return tap
+
+
+@pytest.mark.parametrize("new_packet_count", [1, 2, 5])
+def test_new_capture_grows_while_an_unread_rest_is_sent(
+    cluster: Cluster, directory: Path, new_packet_count: int
+) -> None:
+    """With fewer than 4 packets, the growth changes the file's first 4,096 bytes."""
+    tap = start_within_an_unread_rest(cluster, directory, new_packet_count, rate_mbit_s=4)
+    overwrite_unread_rest(directory, new_packet_count + 3)
+    tap.wait(TIMEOUT_S)
+    cluster.run("send", directory, check=False)
+    names = overwrite_unread_rest(directory, len(REST_NAMES) + 1)
+    cluster.run("send", directory)
+    check_delivery(cluster, REST_NAMES + names)
+
+
+def count_repeats_after_a_kill_within_a_rest(cluster: Cluster, directory: Path, new_packet_count: int) -> int:
+    tap = start_within_an_unread_rest(cluster, directory, new_packet_count, rate_mbit_s=0.2)
+    tap.kill()
+    tap.wait()
+    overwrite_unread_rest(directory, new_packet_count + 3)
+    cluster.run("send", directory, check=False)
+    counts = read_delivery(cluster).counts
+    assert REST_NAMES[-1] in counts
+    return counts.total() - len(counts)
+
+
+def test_kill_within_a_rest_whose_read_end_remains(cluster: Cluster, directory: Path) -> None:
+    assert count_repeats_after_a_kill_within_a_rest(cluster, directory, new_packet_count=5) == 0
