@@ -47,6 +47,7 @@ from test_tap_incomplete_generations import (
     abort_extension_of_a_python_continuation,
     accept_without_results,
     block_hint_files,
+    check_rerun_after_an_abort_of_an_earlier_generation,
     recover_from_loss_of_ingress,
     send_and_expire_directory,
     send_in_small_chunks,
@@ -289,3 +290,9 @@ def test_kill_within_a_rest_whose_read_end_is_overwritten(cluster: Cluster, dire
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty outgoing connection counts as a health check")
 def test_peer_that_closes_without_a_byte_is_reported(cluster: Cluster) -> None:
     assert get_address(cluster)[0] in follow_a_peer_that_closes(cluster, b"")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ingress lists the position from before the abort")
+@pytest.mark.parametrize("packet_count", [150, 200])
+def test_rerun_during_an_abort_of_an_earlier_generation(cluster: Cluster, tmp_path: Path, packet_count: int) -> None:
+    check_rerun_after_an_abort_of_an_earlier_generation(cluster, tmp_path, packet_count, is_sink_down=True)

@@ -663,3 +663,30 @@ def send_with_an_outdated_ledger(cluster: Cluster, directory: Path, tmp_path: Pa
 
 def test_outdated_ledger_reports_possible_repeats(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
     assert "is repeated" in send_with_an_outdated_ledger(cluster, directory, tmp_path, "close")
+
+
+def check_rerun_after_an_abort_of_an_earlier_generation(
+    cluster: Cluster, tmp_path: Path, packet_count: int, is_sink_down: bool
+) -> None:
+    """The aborted generation has 200 packets without results. The rerun has the first `packet_count` of them."""
+    names, other_names = make_names("query", 200), make_names("other", 100)
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("decode")))
+    assert [send_from_other_host(cluster, tmp_path, batch)[0] for batch in (names, other_names)] == [0, 0]
+    if is_sink_down:
+        cluster.kill(*(node["name"] for node in cluster.get_nodes("sink")))
+    cluster.run("stream", "abort", "stdin", "--generation", 0)
+    if not is_sink_down:
+        cluster.up()
+        wait_for_query(cluster, other_names[-1])
+    (tmp_path / "stdin").write_bytes(build_capture(names[:packet_count]))
+    exit_code = cluster.run("send", "--timeout-s", 20, tmp_path / "stdin", check=False).returncode
+    cluster.up()
+    # A tap may wait for the sink until its timeout.
+    if is_sink_down and exit_code == ExitCode.UNAVAILABLE:
+        cluster.run("send", tmp_path / "stdin")
+    assert read_delivery(cluster).counts == dict.fromkeys(names[:packet_count] + other_names, 1)
+
+
+@pytest.mark.parametrize("packet_count", [150, 200])
+def test_rerun_after_an_abort_of_an_earlier_generation(cluster: Cluster, tmp_path: Path, packet_count: int) -> None:
+    check_rerun_after_an_abort_of_an_earlier_generation(cluster, tmp_path, packet_count, is_sink_down=False)
