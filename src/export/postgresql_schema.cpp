@@ -4,6 +4,8 @@
 #include <array>
 #include <vector>
 
+#include <fmt/core.h>
+
 #include "base/diagnostics.h"
 
 namespace eagerpipe {
@@ -18,6 +20,8 @@ struct Table {
   const char* last_column;
   /// Follows `upgrade` unless the table is new. It fails even without rows if a publication needs a replica identity.
   const char* update_rows = nullptr;
+  /// Finds a row that `update_rows` has left unchanged. A rule or a trigger can cause that without an error.
+  const char* find_skipped_row = nullptr;
 };
 
 // Exporters lock the tables in this order. No statement may rewrite a table, as ALTER TYPE does: that is not MVCC-safe,
@@ -39,7 +43,8 @@ constexpr auto kTables = std::to_array<Table>({
           end_time = CASE
             WHEN event_type IN ('flow', 'flow_update', 'alert')
               AND jsonb_typeof((event->'flow'->'end')::jsonb) = 'string'
-            THEN (event->'flow'->>'end')::timestamptz ELSE timestamp END)"},
+            THEN (event->'flow'->>'end')::timestamptz ELSE timestamp END)",
+     "SELECT FROM eagerpipe_events WHERE start_time IS NULL AND timestamp IS NOT NULL LIMIT 1"},
     {"eagerpipe_exporters",
      R"(CREATE TABLE eagerpipe_exporters (
           cluster_id text, consumer text, epoch bigint NOT NULL, PRIMARY KEY (cluster_id, consumer)))",
@@ -85,6 +90,12 @@ void prepare_schema(Database& database) {
     database.execute(table.upgrade);
     if (table.update_rows != nullptr) {
       database.execute(table.update_rows);
+      if (database.has_rows(table.find_skipped_row, {})) {
+        throw Error(ExitCode::kBadConfiguration,
+                    fmt::format("the upgrade must update every row of {}, but a rule or a trigger prevents that; "
+                                "nothing has changed; disable it, and run export once",
+                                table.name));
+      }
     }
   }
   if (has_older_table) {

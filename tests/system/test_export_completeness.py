@@ -365,6 +365,36 @@ def test_table_upgrade_accepts_an_event_column_of_type_json(start_cluster, datab
     assert database.read_events() == expected
 
 
+CREATE_UPDATE_TRIGGER = """
+    CREATE FUNCTION protect() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN {}; END$$;
+    CREATE TRIGGER append_only BEFORE UPDATE ON eagerpipe_events FOR EACH ROW EXECUTE FUNCTION protect()"""
+CREATE_UPDATE_RULE = "CREATE RULE append_only AS ON UPDATE TO eagerpipe_events DO INSTEAD NOTHING"
+
+
+@pytest.mark.parametrize(
+    ("kind", "statement", "exit_code", "message"),
+    [
+        ("RULE", CREATE_UPDATE_RULE, ExitCode.BAD_CONFIGURATION, "a rule or a trigger"),
+        ("TRIGGER", CREATE_UPDATE_TRIGGER.format("RETURN OLD"), ExitCode.BAD_CONFIGURATION, "a rule or a trigger"),
+        ("TRIGGER", CREATE_UPDATE_TRIGGER.format("RAISE 'append-only'"), 1, "append-only"),
+    ],
+    ids=["rule", "silent_trigger", "raising_trigger"],
+)
+def test_upgrade_of_an_append_only_table_changes_nothing(start_cluster, database, kind, statement, exit_code, message):
+    cluster = start_cluster(SMALL_CLUSTER)
+    expected = send_stream(cluster, "a")
+    export_once(cluster, database.url)
+    database.query(f"{DOWNGRADE_TO_RELEASE_0_1_0}; {statement}")
+    queries = [f"TABLE {table}" for table in TABLES]
+    rows = list(map(database.query, queries))
+    assert message in export_once(cluster, database.url, exit_code=exit_code)
+    assert list(map(database.query, queries)) == rows
+    database.query(f"ALTER TABLE eagerpipe_events DISABLE {kind} append_only")
+    export_once(cluster, database.url)
+    assert database.read_events() == expected
+    assert database.query("SELECT count(*) FROM eagerpipe_events WHERE start_time IS NULL") == "0\n"
+
+
 def test_new_tables_need_no_replica_identity_in_a_published_database(start_cluster, database):
     cluster = start_cluster(SMALL_CLUSTER)
     expected = send_stream(cluster, "a")
