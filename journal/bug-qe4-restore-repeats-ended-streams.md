@@ -17,7 +17,7 @@ do not tell a recomputed chunk from a new one.
 
 **Cost.** Up to 2 KiB per partition in a destination, and 86 entries in a library's cursors.
 
-**Open.** A reader keeps 64 ranges per partition, and a library's cursors 16, plus [one per open stream](bug-ue3-concurrent-streams-split-ranges.md). Beyond that it repeats, and never omits. No bounded state is exact: an operator can run k
+**Open.** A reader keeps 64 ranges per partition, and a library's cursors 16, plus [one per open stream](bug-ue3-concurrent-streams-split-ranges.md). Beyond that it repeats, and never omits; [one restart can suffice](bug-zo1-open-streams-and-tenants-displace-ranges.md). No bounded state is exact: an operator can run k
 timelines from one backup, let the reader see any subset of them, and return to each. The 2^k subsets need different outputs, so the reader needs k bits.
 
 **Tests.** `test_restore_repeats_no_result_or_line_key_of_a_stream_with_many_later_ones` (all four readers; fails without the fix), `EndedOrigins`,

@@ -11,6 +11,7 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
+#include "client/cursor_map.h"
 #include "export/line_keys.h"
 #include "protocol/event_lines.h"
 
@@ -176,12 +177,37 @@ TEST(EndedOrigins, HideNoUnreadResult) {
 TEST(RestoreKnownIssue, ResultFromBeforeManyIngressPrimariesIsRecognized) {
   PartitionProgress progress;
   const ResultHeader first{.is_last = true, .stream_id = 8, .origin_id = 1000};
-  // Each primary starts at a random origin.
+  // Each primary starts at a random origin for each tenant.
   for (ResultHeader header = first; header.stream_id < 1000; header.stream_id += 8) {
     progress.add_result(header, 1);
     header.origin_id = mix_bits(header.origin_id);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(progress.has_result(first)), "has_result");
+}
+
+/// Whether a library's cursors recognize a result of the first of `stream_count` streams that outlast one primary.
+bool is_recognized_after_open_streams(uint64_t stream_count) {
+  PartitionProgress progress;
+  const ResultHeader first{.stream_id = 8, .origin_id = 1000};
+  for (uint64_t index = 0; index < stream_count; ++index) {
+    // Neighboring streams differ in length, so their ranges do not merge.
+    ResultHeader header{.stream_id = first.stream_id + 8 * index, .origin_id = first.origin_id + index};
+    for (; header.sequence <= index % 2; ++header.sequence) {
+      progress.add_result(header, 1);
+    }
+    // The next primary gives each stream a random origin.
+    header.origin_id = mix_bits(header.origin_id);
+    header.is_last = true;
+    progress.add_result(header, 1);
+  }
+  CursorMap cursors;
+  store_progress(0, progress, cursors);
+  return load_progress(0, cursors).has_result(first);
+}
+
+TEST(RestoreKnownIssue, ResultFromBeforeManyOpenStreamsAtARestartIsRecognized) {
+  ASSERT_TRUE(is_recognized_after_open_streams(5));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_recognized_after_open_streams(30)), "is_recognized_after_open_streams");
 }
 
 TEST(RestoreKnownIssue, ResultOfDisksFromBeforeManyStartsIsUnread) {
