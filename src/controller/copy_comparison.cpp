@@ -196,8 +196,14 @@ void hide_abandoned_copies(const PartitionInfo& partition, std::span<ReportedCop
     return copy.position != nullptr ? get_branch_rank(*copy.position, partition) : -1;
   };
   const ReportedCopy current = std::ranges::max(copies, {}, get_rank);
+  // A restorer that has given up entries has the partition's epoch without a branch, and so can look abandoned. A copy
+  // that has only its path would never replace it.
+  const auto is_irreplaceable_restorer = [&](const ReportedCopy& copy) {
+    return partition.is_giving_up_entries() && is_restorer(partition, copy.shard) &&
+           copy.position->epoch == partition.epoch && current.position->epoch == 0 && current.position->last_index == 0;
+  };
   for (ReportedCopy& copy : copies) {
-    if (copy.position != nullptr && get_rank(copy) < get_rank(current) &&
+    if (copy.position != nullptr && get_rank(copy) < get_rank(current) && !is_irreplaceable_restorer(copy) &&
         find_abandoned_fork(*copy.position, current.position->branches)) {
       hide_copy(copy);
     }

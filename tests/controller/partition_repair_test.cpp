@@ -253,6 +253,49 @@ TEST_F(PartitionRepairTest, DisksThatEndBelowAReportedCommitAreLostUntilARecover
   EXPECT_EQ(partitions[0].min_last_index, 0U);
 }
 
+/// Node 0 has lost its disk, and has finished the restore of a recovery. Node 1 has lost every record but the first of
+/// its backfill, which has the map's branch.
+class FinishedRestorerTest : public PartitionRepairTest {
+ protected:
+  void SetUp() override {
+    PartitionRepairTest::SetUp();
+    partitions[0].branch_id = 7;
+    restart_both_holders();
+    report_position(0, CopyState::kEmpty, 0, 0, 0);
+    report_position(1, CopyState::kDamaged, 0, 0, 0);
+    get_damaged_position().gap = IndexGap::make_unbounded();
+    get_damaged_position().branches = {{.id = 7, .epoch = 1}};
+    repair_until_stable();
+    ASSERT_EQ(get_state(), PartitionState::kLost);
+    ASSERT_EQ(accept_partition_losses(make_view(), partitions).size(), 1U);
+    repair_until_stable();
+    ASSERT_TRUE(partitions[0].is_giving_up_entries());
+    ASSERT_EQ(partitions[0].holders[0].shard.node, 0);
+    report_position(0, CopyState::kUsable, partitions[0].epoch, 0, 0);
+  }
+
+  CopyPosition& get_damaged_position() { return reports[1][0].positions[0]; }
+};
+
+TEST_F(FinishedRestorerTest, IsActivatedBesideACopyThatHasOnlyItsBranch) {
+  repair_until_stable();
+  EXPECT_EQ(partitions[0].get_primary().node, 0);
+  EXPECT_EQ(partitions[0].history, 1U);
+}
+
+TEST_F(FinishedRestorerTest, IsActivatedIfThatCopyStopsReporting) {
+  stop_node(1);
+  repair_until_stable();
+  EXPECT_EQ(partitions[0].get_primary().node, 0);
+}
+
+TEST_F(FinishedRestorerTest, YieldsToACopyWithEntriesOfTheMapsBranch) {
+  get_damaged_position().last_index = 9;
+  repair_until_stable();
+  EXPECT_TRUE(partitions[0].is_giving_up_entries());
+  EXPECT_EQ(partitions[0].holders[0].shard.node, 1);
+}
+
 TEST_F(PartitionRepairTest, OverrideKeepsTheHistoryOfAPartitionThatHasLostNothing) {
   restart_both_holders();
   ASSERT_EQ(accept_partition_losses(make_view(), partitions).size(), 1U);
