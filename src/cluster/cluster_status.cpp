@@ -199,7 +199,8 @@ class HealthChecker {
       }
     }
     if (leader_names.size() > 1) {
-      report(ExitCode::kDegraded, "{} all lead; unless that ends at once, they use separate etcd clusters",
+      report(ExitCode::kDegraded,
+             "{} all lead; unless that ends at once, their writes to etcd fail or they use separate etcd clusters",
              fmt::join(leader_names, ", "));
     } else if (leader_names.empty()) {
       report(ExitCode::kDegraded, "no controller leads, so a failed ingress or sink node would not be replaced");

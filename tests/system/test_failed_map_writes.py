@@ -7,8 +7,9 @@ from contextlib import suppress
 from urllib.parse import urlsplit
 
 import pytest
-from conftest import Cluster, wait_until
+from conftest import Cluster, ExitCode, wait_until
 from node_processes import get_map_entry, list_names, start_node
+from test_known_issues_streams import mark_known_issue
 
 CONFIG = "nodes = { count = 1, ingress.count = 3, sink.count = 3, controller.count = 3 }\n"
 MAX_REQUEST_BYTES = 1400
@@ -87,3 +88,44 @@ def test_map_is_written_once_the_fault_of_all_controllers_ends(start_cluster, co
     for is_faulty in faults.values():
         is_faulty.clear()
     wait_until_sink_is_replaced(cluster)
+
+
+def test_status_names_failed_writes_as_a_cause_of_several_leaders(start_cluster):
+    cluster = start_cluster(CONFIG)
+    for is_faulty in add_etcd_proxies(cluster).values():
+        is_faulty.set()
+    cluster.kill("sink-0")
+
+    def find_report() -> str | None:
+        lines = cluster.run("status", check=False).stdout.splitlines()
+        return next((line for line in lines if "all lead" in line), None)
+
+    assert "writes to etcd fail" in wait_until(find_report, "a preempted leader still waits for its write")
+
+
+STATUS_IS_DEGRADED = mark_known_issue("status checks the holders only if no leader has confirmed the map")
+
+
+@pytest.mark.parametrize("are_writes_dropped", [False, pytest.param(True, marks=STATUS_IS_DEGRADED)])
+def test_status_is_unavailable_until_a_holder_failure_is_stored(start_cluster, monkeypatch, are_writes_dropped):
+    # Campaigns pass, and even the delta of one failure is dropped.
+    monkeypatch.setitem(globals(), "MAX_REQUEST_BYTES", 600)
+    cluster = start_cluster(CONFIG.replace("controller.count = 3", "controller.count = 1"))
+    is_faulty = add_etcd_proxies(cluster)["controller-0"]
+    if are_writes_dropped:
+        is_faulty.set()
+    cluster.kill("ingress-0")
+    log_path = cluster.directory / "logs/controller-0.log"
+    initial_term_count = log_path.read_text().count("this controller leads")
+
+    def has_write_ended() -> bool:
+        if are_writes_dropped:
+            return log_path.read_text().count("this controller leads") > initial_term_count
+        return "ingress-0 is down" in cluster.run("status", check=False).stdout
+
+    wait_until(has_write_ended, "the failure is stored, or its write has timed out")
+    # Between two terms, status exits 11.
+    for _ in range(30):
+        status = cluster.run("status", check=False)
+        if status.returncode != ExitCode.UNAVAILABLE and "ingress-0 is down" not in status.stdout:
+            pytest.fail(f"status exits {status.returncode} although ingress-0 is still a holder")
