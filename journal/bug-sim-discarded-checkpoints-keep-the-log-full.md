@@ -1,6 +1,6 @@
 # Discarded checkpoints keep an ingress log full although the state would fit (open)
 
-**Found by** a model developer, with simulator seed 80045764, one of 50,000 new schedules. It was not reproduced with real processes.
+**Found by** a model developer, with simulator seed 80045764, one of 100,000 new schedules. It was not reproduced with real processes.
 
 **Symptom.** 29 streams of one tenant got "the ingress log is full" for good, with no fault left and an empty sink. `limited_tenants` blamed their state, but their checkpoints of
 150,148 bytes would have taken about 90% of the capacity. Nothing was lost.

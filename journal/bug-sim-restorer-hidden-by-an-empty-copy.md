@@ -1,6 +1,6 @@
 # `cluster recover` never finished beside a copy that had only its branches
 
-**Found by** a model developer, with simulator seed 80004036, one of 50,000 new schedules. It also fails at `832114e5`. It was not reproduced with real processes.
+**Found by** a model developer, with simulator seed 80004036, one of 100,000 new schedules. It also fails at `832114e5`. It was not reproduced with real processes.
 
 **Symptom.** One holder of a partition lost its disk, and the other's log was corrupt. After `cluster recover` that partition stayed `waiting` and `restoring`, and further
 recoveries changed nothing.

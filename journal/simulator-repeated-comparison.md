@@ -1,6 +1,6 @@
 # Simulator seeds that fail on an `error` event of a known issue
 
-A model developer ran 5,500 new schedules. Seeds 9201580 and 9201889 fail with "differs from the sequential computation", also at `832114e5`. So does 80032563, one of 50,000 later ones.
+A model developer ran 5,500 new schedules. Seeds 9201580 and 9201889 fail with "differs from the sequential computation", also at `832114e5`. So do two of 100,000 later ones.
 
 In each, a stream with a defective stage has adopted a new pipeline version, and has no checkpoint yet. It is replayed again, and by then the sink has deleted results. So its next result starts with the
 `error` event of the known issue `EventOfADeletedResultIsNotRepeated`. `StreamModel::match_result` accepts that event only in the first result of the new version.
@@ -15,5 +15,6 @@ Each seed then passed, with one skipped event, in a result that had the same pip
 | 9201580 | 7 of stream6 | 6 |
 | 9201889 | 13 of stream5 | 8 |
 | 80032563 | 4 of stream6 | 3 |
+| 81025062 with `--busy-shards` | 5 of stream3 | 5 |
 
 The change was not committed, because it would also accept a false event. These seeds therefore still fail.
