@@ -56,16 +56,19 @@ FileDescriptor connect_socket(const Address& address) {
 
 void follow_connections(const LiveContext& context, const Address& address) {
   StreamSet streams(context, CaptureKind::kOneOfCaptures);
-  for (std::string last_error; !context.is_stopping;) {
+  for (std::string last_problem; !context.is_stopping;) {
+    std::string problem;
     try {
       add_connection(streams, connect_socket(address), address);
-      last_error.clear();
     } catch (const Error& error) {
-      if (std::exchange(last_error, error.what()) != error.what()) {
-        Reporter::print_notice("waiting: " + last_error);
-      }
+      problem = error.what();
     }
-    streams.read_to_end();
+    if (!streams.read_to_end() && problem.empty() && !context.is_stopping) {
+      problem = fmt::format("{} has closed the connection without a byte", format_address(address));
+    }
+    if (std::exchange(last_problem, problem) != problem && !problem.empty()) {
+      Reporter::print_notice("waiting: " + problem);
+    }
     for (const TimePoint end = Clock::now() + kReconnectInterval; Clock::now() < end && !context.is_stopping;) {
       streams.advance_quiet_time();
       std::this_thread::sleep_for(std::chrono::milliseconds(context.writer.run_timers()));

@@ -80,10 +80,12 @@ void StreamSet::read_streams(int listener) {
   advance_quiet_time();
 }
 
-void StreamSet::read_to_end() {
+bool StreamSet::read_to_end() {
+  has_read_input_ = false;
   while (!streams_.empty()) {
     read_streams();
   }
+  return has_read_input_;
 }
 
 void StreamSet::update_holds() {
@@ -139,12 +141,14 @@ void StreamSet::update_holds() {
 }
 
 StreamSet::Stream* StreamSet::find_predecessor(const Stream& stream, TimePoint now) {
-  if (!stream.is_upload || stream.has_spooled_packet) {
+  if (stream.has_spooled_packet) {
     return nullptr;
   }
   for (auto earlier = streams_.begin(); &*earlier != &stream; ++earlier) {
-    if (!earlier->is_held && earlier->peer_host == stream.peer_host && earlier->packet_time <= stream.packet_time &&
-        may_have_unread_end(*earlier, stream.waits_for_bytes_in_flight, now)) {
+    // A stream that may be live waits only for an upload's unread bytes, so never for another sender's pace.
+    if ((stream.is_upload || earlier->is_upload) && !earlier->is_held && earlier->peer_host == stream.peer_host &&
+        earlier->packet_time <= stream.packet_time &&
+        may_have_unread_end(*earlier, stream.is_upload && stream.waits_for_bytes_in_flight, now)) {
       return &*earlier;
     }
   }
@@ -191,6 +195,7 @@ bool StreamSet::read_stream(Stream& stream) {
     return true;
   }
   stream.capture.commit(size.value_or(0));
+  has_read_input_ |= stream.reader.get_raw_bytes() > 0;
   stream.read_time = Clock::now();
   stream.awaited_bytes += stream.is_awaited ? stream.reader.get_raw_bytes() - previous_raw_bytes : 0;
   if (!stream.packet_time) {

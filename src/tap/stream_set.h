@@ -21,7 +21,8 @@ class StreamSet {
   size_t get_size() const { return streams_.size(); }
   /// Waits briefly for input or for `listener`, and spools one read of each stream.
   void read_streams(int listener = -1);
-  void read_to_end();
+  /// Returns whether it has read any byte.
+  bool read_to_end();
   /// Lets idle flows end if every sender is quiet or has left. read_streams calls it.
   void advance_quiet_time();
 
@@ -87,6 +88,7 @@ class StreamSet {
   std::optional<TimePoint> stop_time_;
   Duration stop_wall_time_{};
   bool has_reported_time_difference_ = false;
+  bool has_read_input_ = false;
   /// Some sender has uploaded earlier packets or lost its connection, so a time without streams may not be quiet.
   bool may_get_backlog_ = false;
   /// When the last sender left, and the packet time then.

@@ -22,8 +22,7 @@ from numbered_packets import (
 )
 from stream_results import SMALL_CLUSTER
 from test_tap_connections import (
-    follow_a_peer_that_closes,
-    get_address,
+    is_live_sender_read_during_a_replay,
     open_connection,
     send_after_an_empty_connection,
     send_overlapping_uploads,
@@ -287,9 +286,9 @@ def test_kill_within_a_rest_whose_read_end_is_overwritten(cluster: Cluster, dire
     assert count_repeats_after_a_kill_within_a_rest(cluster, directory, new_packet_count=13) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty outgoing connection counts as a health check")
-def test_peer_that_closes_without_a_byte_is_reported(cluster: Cluster) -> None:
-    assert get_address(cluster)[0] in follow_a_peer_that_closes(cluster, b"")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it looks like a replay; a pause of 2 s releases it")
+def test_live_sender_with_a_late_clock_is_not_held(cluster: Cluster) -> None:
+    assert is_live_sender_read_during_a_replay(cluster, clock_lag_s=60)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="ingress lists the position from before the abort")

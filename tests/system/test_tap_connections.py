@@ -1,6 +1,7 @@
 """`send --listen --follow` with many or concurrent senders."""
 
 import select
+import signal
 import socket
 import struct
 import subprocess
@@ -184,6 +185,22 @@ def test_upload_waits_for_the_end_of_the_previous_one(cluster: Cluster) -> None:
     check_ordered_delivery(cluster, send_overlapping_uploads(cluster, is_stalled=False))
 
 
+def test_live_connection_waits_for_the_unread_backlog_of_its_sender(cluster: Cluster) -> None:
+    tap = start_listener(cluster)
+    names = make_names("backlog" * 8, 2400)
+    start_s = int(time.time()) - 600
+    with open_connection(cluster) as upload:
+        # The kernel then has both connections' bytes before the tap reads any.
+        tap.send_signal(signal.SIGSTOP)
+        upload.sendall(PCAP_HEADER + b"".join(build_record(name, start_s + i // 4) for i, name in enumerate(names)))
+    with open_connection(cluster) as live:
+        live.sendall(PCAP_HEADER + build_record("live", int(time.time()) + 1))
+    tap.send_signal(signal.SIGCONT)
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    check_ordered_delivery(cluster, [*names, "live"])
+
+
 @pytest.mark.parametrize("record_count", [0, 1, 2000], ids=["idle", "slow", "endless"])
 def test_open_connection_does_not_block_a_later_upload(cluster: Cluster, record_count: int) -> None:
     start_listener(cluster)
@@ -248,7 +265,6 @@ def send_unclosed_uploads(cluster: Cluster, stack: ExitStack, interval_s: int = 
         # An unknown IP version gives no event for each packet.
         records = (struct.pack("<4I", time_s, 0, 1000, 1000) + bytes([1] * 1000)) * 300
         connection = stack.enter_context(open_connection(cluster))
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
         connection.sendall(PCAP_HEADER + records + build_record(name, time_s))
     return names
 
@@ -272,19 +288,23 @@ def test_signal_takes_the_backlog_of_held_connections(cluster: Cluster, interval
     check_delivery(cluster, names)
 
 
-def test_live_sender_that_connects_during_a_replay_is_not_held(cluster: Cluster) -> None:
+def is_live_sender_read_during_a_replay(cluster: Cluster, clock_lag_s: int) -> bool:
     start_listener(cluster)
     with open_connection(cluster) as replay, open_connection(cluster) as live:
         replay.sendall(PCAP_HEADER + build_record("replay", 10**9))
         wait_for_query(cluster, "replay")
         replay.sendall(build_record("replay", 10**9 + 1))
-        live.sendall(PCAP_HEADER + build_record("live", int(time.time())))
+        live.sendall(PCAP_HEADER + build_record("live", int(time.time()) - clock_lag_s))
         live.shutdown(socket.SHUT_WR)
         for offset_s in range(2, 100):
             replay.sendall(build_record("replay", 10**9 + offset_s))
             if select.select([live], [], [], 0.1)[0]:
-                return
-    pytest.fail("the tap has not closed the live connection while the replay was catching up")
+                return True
+    return False
+
+
+def test_live_sender_that_connects_during_a_replay_is_not_held(cluster: Cluster) -> None:
+    assert is_live_sender_read_during_a_replay(cluster, clock_lag_s=0)
 
 
 def send_after_an_empty_connection(cluster: Cluster, is_reset: bool) -> int:
@@ -329,5 +349,6 @@ def follow_a_peer_that_closes(cluster: Cluster, content: bytes) -> str:
         return tap.communicate(timeout=TIMEOUT_S)[1].decode()
 
 
-def test_peer_that_closes_within_the_file_header_is_reported(cluster: Cluster) -> None:
-    assert get_address(cluster)[0] in follow_a_peer_that_closes(cluster, PCAP_HEADER[:1])
+@pytest.mark.parametrize("byte_count", [0, 1])
+def test_peer_that_closes_before_the_end_of_the_file_header_is_reported(cluster: Cluster, byte_count: int) -> None:
+    assert get_address(cluster)[0] in follow_a_peer_that_closes(cluster, PCAP_HEADER[:byte_count])
