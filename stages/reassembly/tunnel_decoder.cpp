@@ -214,9 +214,10 @@ DecodeStatus enter_unmarked_tunnel(TunnelType tunnel_type, uint32_t tunnel_id, u
   // it.
   const bool has_server_port = std::min(packet.source_port, packet.destination_port) < kMinUserPort;
   const size_t max_trailer_bytes = ether_type == kEtherBridged ? SIZE_MAX : has_server_port ? 0 : kMaxTrailerBytes;
-  // Segmentation offload leaves the length 0.
-  const bool has_length = load16(ip_bytes, inner.ip_version == 4 ? 2 : 4) != 0;
-  if (const size_t size = has_length ? get_ip_packet_size(ip_bytes) : ip_bytes.get_size();
+  // Segmentation offload leaves the length 0. A little-endian counter, as in WireGuard, also has zeros in the
+  // identification and flags, or in the hop limit.
+  const bool is_offloaded = load16(ip_bytes, inner.ip_version == 4 ? 2 : 4) == 0 && load32(ip_bytes, 4) != 0;
+  if (const size_t size = is_offloaded ? ip_bytes.get_size() : get_ip_packet_size(ip_bytes);
       size > ip_bytes.get_size() || ip_bytes.get_size() - size > max_trailer_bytes) {
     return kDecoded;
   }

@@ -245,6 +245,22 @@ TEST(Encapsulation, DecodesAnOffloadedPacketInAnUnmarkedTunnel) {
   }
 }
 
+TEST(Encapsulation, KeepsWireGuardOnATunnelPortAsUdp) {
+  std::mt19937 random(1);
+  std::string ciphertext(96, 0);
+  for (const uint16_t port : {4341, 6635, 30030}) {
+    PcapBuilder pcap;
+    for (uint16_t counter = 0; counter < 20'000; ++counter) {
+      std::ranges::generate(ciphertext, std::ref(random));
+      // The type, the receiver's index and the counter are little-endian.
+      std::string payload = encode32(0x04000000) + encode32(0x78563512) + encode8(counter % 256);
+      payload.append(encode8(counter / 256)).append(make_zeros(6)).append(ciphertext);
+      pcap.add(make_frame(make_ipv4(kUdp, make_udp(51820, port, payload))));
+    }
+    EXPECT_EQ(reassemble(pcap.bytes).flows.size(), 1) << port;
+  }
+}
+
 TEST(Encapsulation, KeepsL2tpWithAWrongLengthAsUdp) {
   const std::string payload = encode16(0x4002) + encode16(30'000) + encode32(7) + encode8(0x21) + make_inner_packet();
   const auto report = reassemble(PcapBuilder().add(make_frame(wrap_in_udp(1701, payload))).bytes);
