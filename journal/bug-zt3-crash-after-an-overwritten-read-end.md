@@ -8,4 +8,6 @@ The next run repeats 258 packets and counts 1,727 as dropped, although they are 
 **Cause, from reading.** Without an old end, the file is sent whole, as one capture that ends in earlier packets. `is_continued_in_place` needs that capture's tail, which `record_end` stores only at the file's end. After the crash the changed file is new content.
 A fix must store a tail for a file that is sent in part, which every later comparison would then have to tell from a real end.
 
+A later tester (ZZ4) saw the same without a kill, with one packet read and a new capture under 4,096 bytes that grew while the rest was sent. That form has no test of its own.
+
 **Tests.** `test_kill_within_a_rest_whose_read_end_is_overwritten` is expected to fail. Its control is `test_kill_within_a_rest_whose_read_end_remains`.

@@ -18,11 +18,11 @@ measured one by one.
 
 The same method at 14 Gb/s. Each commit alternated with 0.2.0 on a VM of its own.
 
-| Measure | 0.2.0 | b759b4a | 0.2.0 | 3086736 |
-| --- | --- | --- | --- | --- |
-| Core-s/GB | 6.99, 7.27, 6.69 | 8.22, 8.06, 7.07 | 6.44, 6.65, 6.70 | 7.48, 7.17, 7.30 |
-| p99 ms | 59, 62, 57 | 70, 64, 59 | 57, 57, 58 | 62, 60, 61 |
-| Elephant p99 ms | Under 100 | 114, 125, 83 | 72, 73, 78 | 84, 78, 80 |
-| `analyze` of 2 GB, CPU s | | | 1.31, 1.16, 1.18 | 2.18, 2.06, 1.98 |
+| Measure | 0.2.0 | b759b4a | 0.2.0 | 3086736 | 0.2.0 | f34edcf |
+| --- | --- | --- | --- | --- | --- | --- |
+| Core-s/GB | 6.99, 7.27, 6.69 | 8.22, 8.06, 7.07 | 6.44, 6.65, 6.70 | 7.48, 7.17, 7.30 | 6.61, 6.58, 6.24 | 7.37, 7.29, 6.81 |
+| p99 ms | 59, 62, 57 | 70, 64, 59 | 57, 57, 58 | 62, 60, 61 | 57, 57, 55 | 60, 60, 58 |
+| Elephant p99 ms | Under 100 | 114, 125, 83 | 72, 73, 78 | 84, 78, 80 | 74, 69, 86 | 89, 94, 81 |
+| `analyze` of 2 GB, CPU s | | | 1.31, 1.16, 1.18 | 2.18, 2.06, 1.98 | 1.22, 1.25, 1.15 | 2.11, 2.09, 1.96 |
 
-b759b4a missed the elephants' limit of 100 ms in two runs, whose CPU time was also high. Its cause was not isolated. Every run of 3086736 passed.
+b759b4a missed the elephants' limit of 100 ms in two runs, whose CPU time was also high. Its cause was not isolated. Every run of 3086736 and f34edcf passed.

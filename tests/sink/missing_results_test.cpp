@@ -648,6 +648,23 @@ TEST_F(SinkKnownIssue, GenerationThatAnEarlierReleaseHadExpiredIsNoRestore) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reader.missing_results.empty()), "missing_results");
 }
 
+TEST_F(SinkKnownIssue, OldDeletionIsNoLossOfARecreatedConsumer) {
+  store_results(0, 3);
+  const auto last_cursor = consume_results().back().cursor;
+  delete_committed_results();
+  // A trim of version 0.1.0 has no metadata, and follows the cursor's entry.
+  log_.entries.rbegin()->second.metadata.clear();
+  const auto count_notices_after_a_restart = [&] {
+    reload_partition();
+    return read_retained_results({.start_cursors = {last_cursor}}).missing_results.size();
+  };
+  EXPECT_EQ(count_notices_after_a_restart(), 0U);
+  ++consumers_.front().id;
+  set_map(0);
+  const size_t notice_count = count_notices_after_a_restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(notice_count, 0U), "Which is: 1");
+}
+
 TEST_F(SinkKnownIssue, FormerTenantTakesNoLogSpace) {
   finish_and_release_streams(1);
   consumers_.clear();
