@@ -105,6 +105,7 @@ void StreamSet::update_holds() {
     }
   }
   for (Stream& stream : streams_) {
+    stream.is_awaited_by_live_stream = false;
     if (std::exchange(stream.is_awaited, false) && !may_have_unread_end(stream, true, now)) {
       record_wait_timeout(stream);
     }
@@ -115,11 +116,10 @@ void StreamSet::update_holds() {
     if (!is_active(stream, now)) {
       continue;
     }
-    const bool is_current =
-        stream.has_spooled_packet ? stream.capture.is_current() : StreamCapture::is_current_time(*stream.packet_time);
+    const bool is_current = stream.has_spooled_packet ? stream.capture.is_current() : stream.starts_current;
     bool is_held = may_hold && !is_current && *stream.packet_time - kMaxPacketTimeDifference > earliest_replay_time;
     if (Stream* predecessor = may_hold && !is_held ? find_predecessor(stream, now) : nullptr) {
-      predecessor->is_awaited = is_held = true;
+      (stream.is_upload ? predecessor->is_awaited : predecessor->is_awaited_by_live_stream) = is_held = true;
     }
     if (std::exchange(stream.is_held, is_held)) {
       stream.release_time = stream.read_time = stream.first_read_time = now;
@@ -145,10 +145,13 @@ StreamSet::Stream* StreamSet::find_predecessor(const Stream& stream, TimePoint n
     return nullptr;
   }
   for (auto earlier = streams_.begin(); &*earlier != &stream; ++earlier) {
+    if (earlier->is_held || earlier->peer_host != stream.peer_host || earlier->packet_time > stream.packet_time) {
+      continue;
+    }
     // A stream that may be live waits only for an upload's unread bytes, so never for another sender's pace.
-    if ((stream.is_upload || earlier->is_upload) && !earlier->is_held && earlier->peer_host == stream.peer_host &&
-        earlier->packet_time <= stream.packet_time &&
-        may_have_unread_end(*earlier, stream.is_upload && stream.waits_for_bytes_in_flight, now)) {
+    if (stream.is_upload
+            ? may_have_unread_end(*earlier, stream.waits_for_bytes_in_flight, now)
+            : earlier->is_upload && earlier->live_awaited_bytes <= kMaxBacklogBytes && has_input(earlier->reader)) {
       return &*earlier;
     }
   }
@@ -197,12 +200,15 @@ bool StreamSet::read_stream(Stream& stream) {
   stream.capture.commit(size.value_or(0));
   has_read_input_ |= stream.reader.get_raw_bytes() > 0;
   stream.read_time = Clock::now();
-  stream.awaited_bytes += stream.is_awaited ? stream.reader.get_raw_bytes() - previous_raw_bytes : 0;
+  const uint64_t read_bytes = stream.reader.get_raw_bytes() - previous_raw_bytes;
+  stream.awaited_bytes += stream.is_awaited ? read_bytes : 0;
+  stream.live_awaited_bytes += stream.is_awaited_by_live_stream ? read_bytes : 0;
   if (!stream.packet_time) {
     stream.packet_time = stream.capture.find_packet_time();
     stream.first_packet_time = stream.packet_time.value_or(0s);
     stream.first_read_time = stream.packet_time ? stream.read_time : stream.first_read_time;
     stream.is_upload = stream.packet_time && *stream.packet_time < stream.open_wall_time - kMaxLiveStartDelay;
+    stream.starts_current = stream.packet_time && StreamCapture::is_current_time(*stream.packet_time);
     may_get_backlog_ |= stream.is_upload;
     update_holds();
   }

@@ -44,6 +44,8 @@ class StreamSet {
     TimePoint first_read_time = std::chrono::steady_clock::now();
     /// Its first packet precedes its connection.
     bool is_upload = false;
+    /// Its first packet was current when it was read. A hold does not change that.
+    bool starts_current = false;
     bool is_held = false;
     /// The end of its last hold.
     std::optional<TimePoint> release_time{};
@@ -53,6 +55,9 @@ class StreamSet {
     /// A later stream waits for its end, and the raw bytes that were read during such waits.
     bool is_awaited = false;
     uint64_t awaited_bytes = 0;
+    /// The same for the later streams that are no uploads, so that they leave an upload its whole limit.
+    bool is_awaited_by_live_stream = false;
+    uint64_t live_awaited_bytes = 0;
     /// It has ended in order, and its sender had nothing else to send.
     bool has_left = false;
   };

@@ -1,6 +1,7 @@
 #include <random>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/reassembly/reassembly_report.h"
 
@@ -245,20 +246,30 @@ TEST(Encapsulation, DecodesAnOffloadedPacketInAnUnmarkedTunnel) {
   }
 }
 
-TEST(Encapsulation, KeepsWireGuardOnATunnelPortAsUdp) {
+/// 20,000 messages of a tunnel with an MTU of 1,280.
+size_t count_wireguard_flows(uint16_t port, uint32_t first_counter) {
   std::mt19937 random(1);
-  std::string ciphertext(96, 0);
-  for (const uint16_t port : {4341, 6635, 30030}) {
-    PcapBuilder pcap;
-    for (uint16_t counter = 0; counter < 20'000; ++counter) {
-      std::ranges::generate(ciphertext, std::ref(random));
-      // The type, the receiver's index and the counter are little-endian.
-      std::string payload = encode32(0x04000000) + encode32(0x78563512) + encode8(counter % 256);
-      payload.append(encode8(counter / 256)).append(make_zeros(6)).append(ciphertext);
-      pcap.add(make_frame(make_ipv4(kUdp, make_udp(51820, port, payload))));
-    }
-    EXPECT_EQ(reassemble(pcap.bytes).flows.size(), 1) << port;
+  std::string ciphertext(1296, 0);
+  PcapBuilder pcap;
+  for (uint32_t counter = first_counter; counter < first_counter + 20'000; ++counter) {
+    std::generate_n(ciphertext.begin(), 100, std::ref(random));
+    // The type, the receiver's index and the 64-bit counter are little-endian.
+    std::string payload = encode32(0x04000000) + encode32(0x78563512) + encode32(__builtin_bswap32(counter));
+    payload.append(make_zeros(4)).append(ciphertext);
+    pcap.add(make_frame(make_ipv4(kUdp, make_udp(51820, port, payload))));
   }
+  return reassemble(pcap.bytes).flows.size();
+}
+
+TEST(Encapsulation, KeepsWireGuardOnATunnelPortAsUdp) {
+  for (const uint16_t port : {4341, 6635, 30030}) {
+    EXPECT_EQ(count_wireguard_flows(port, 0), 1) << port;
+  }
+}
+
+TEST(KnownIssue, WireGuardCounterThatFitsTheDatagramStaysInItsFlow) {
+  const size_t flow_count = count_wireguard_flows(4341, 5 << 16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow_count, 1), "flow_count");
 }
 
 TEST(Encapsulation, KeepsL2tpWithAWrongLengthAsUdp) {

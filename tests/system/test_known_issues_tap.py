@@ -25,6 +25,7 @@ from test_tap_connections import (
     is_live_sender_read_during_a_replay,
     open_connection,
     send_after_an_empty_connection,
+    send_backlog_and_live_packet,
     send_overlapping_uploads,
     start_listener,
 )
@@ -284,6 +285,11 @@ def test_outdated_ledger_reports_repeats_after_an_abort(cluster: Cluster, direct
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger gets a file's tail only at the file's end")
 def test_kill_within_a_rest_whose_read_end_is_overwritten(cluster: Cluster, directory: Path) -> None:
     assert count_repeats_after_a_kill_within_a_rest(cluster, directory, new_packet_count=13) == 0
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it does not wait for an upload in the 2 s of its hold")
+def test_live_connection_waits_for_a_held_backlog(cluster: Cluster) -> None:
+    check_ordered_delivery(cluster, send_backlog_and_live_packet(cluster, has_idle_connection=True))
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="it looks like a replay; a pause of 2 s releases it")

@@ -185,8 +185,10 @@ def test_upload_waits_for_the_end_of_the_previous_one(cluster: Cluster) -> None:
     check_ordered_delivery(cluster, send_overlapping_uploads(cluster, is_stalled=False))
 
 
-def test_live_connection_waits_for_the_unread_backlog_of_its_sender(cluster: Cluster) -> None:
+def send_backlog_and_live_packet(cluster: Cluster, has_idle_connection: bool) -> list[str]:
+    """Returns the queries."""
     tap = start_listener(cluster)
+    idle_connections = [open_connection(cluster)] if has_idle_connection else []
     names = make_names("backlog" * 8, 2400)
     start_s = int(time.time()) - 600
     with open_connection(cluster) as upload:
@@ -198,7 +200,52 @@ def test_live_connection_waits_for_the_unread_backlog_of_its_sender(cluster: Clu
     tap.send_signal(signal.SIGCONT)
     tap.terminate()
     assert tap.wait(TIMEOUT_S) == 0
-    check_ordered_delivery(cluster, [*names, "live"])
+    for connection in idle_connections:
+        connection.close()
+    return [*names, "live"]
+
+
+def test_live_connection_waits_for_the_unread_backlog_of_its_sender(cluster: Cluster) -> None:
+    check_ordered_delivery(cluster, send_backlog_and_live_packet(cluster, has_idle_connection=False))
+
+
+def build_padding(time_s: int, packet_count: int) -> bytes:
+    """Packets of an unknown IP version, which give no events."""
+    return (struct.pack("<4I", time_s, 0, 1000, 1000) + b"\1" * 1000) * packet_count
+
+
+def test_live_sender_waits_only_for_a_part_of_a_replay(cluster: Cluster) -> None:
+    # 16 MiB take 13 s at this rate, after which the live packet is no longer current.
+    start_listener(cluster, "--spool-bytes", 1 << 20, "--rate-mbit-s", 10)
+    with open_connection(cluster) as replay, open_connection(cluster) as live:
+        replay.sendall(PCAP_HEADER)
+        for index in range(2000):
+            replay.sendall(build_padding(10**9 + index, 20))
+            if index == 100:
+                live.sendall(PCAP_HEADER + build_record("live", int(time.time()) + 1))
+                live.shutdown(socket.SHUT_WR)
+            if select.select([live], [], [], 0)[0]:
+                return
+    pytest.fail("the tap has not closed the live connection during 40 MB of the replay")
+
+
+def test_live_connection_does_not_interleave_consecutive_uploads(cluster: Cluster) -> None:
+    tap = start_listener(cluster, "--spool-bytes", 1 << 20, "--rate-mbit-s", 80)
+    first_names, second_names = make_names("first", 300), make_names("second", 10)
+    time_s = int(time.time()) - 5
+    records = [build_record(name, time_s) + build_padding(time_s, 100) for name in first_names]
+    with open_connection(cluster) as first:
+        first.sendall(PCAP_HEADER + b"".join(records[:60]))
+        with open_connection(cluster) as live:
+            live.sendall(PCAP_HEADER + build_padding(int(time.time()) + 1, 1))
+        first.sendall(b"".join(records[60:]))
+    with open_connection(cluster) as second:
+        second.sendall(PCAP_HEADER + b"".join(build_record(name, time_s + 1) for name in second_names))
+        second.shutdown(socket.SHUT_WR)
+        second.recv(1)
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    check_ordered_delivery(cluster, first_names + second_names)
 
 
 @pytest.mark.parametrize("record_count", [0, 1, 2000], ids=["idle", "slow", "endless"])
