@@ -265,7 +265,6 @@ def send_and_expire_directory(start_cluster: Callable[..., Cluster], directory: 
     names = write_capture(directory, 0)
     cluster.run("send", directory)
     check_delivery(cluster, names)
-    cluster.run("stream", "close", directory.name)
     wait_until(lambda: directory.name not in cluster.run("stream", "list").stdout, "the generation has expired")
     return cluster
 
@@ -558,7 +557,8 @@ def test_unwritable_last_generation_hides_no_loss_of_a_pipe(cluster: Cluster, tm
         write_input(tap, build_records(["next"]))
         assert finish_tap(tap)[0] == ExitCode.UNAVAILABLE
     assert send_through_pipe(cluster, ["last"])[0] == 0
-    check_delivery(cluster, ["next", "last"])
+    wait_until(lambda: read_delivery(cluster).error_messages, "the sink has ended the lost generation")
+    check_delivery(cluster, ["next", "last"], error_count=1)
 
 
 def test_unwritable_last_generation_is_no_loss(cluster: Cluster, tmp_path: Path) -> None:
