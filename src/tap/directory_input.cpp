@@ -170,7 +170,12 @@ class DirectoryReader {
     }
     // Without --follow that version ignored the cursor, so it may be of another directory with the same name.
     if (!is_followed_ && first == last) {
-      if (first != queue_.begin()) {
+      // A sent file is queued too while its status is unverified.
+      const auto is_unsent = [this](uint64_t file_id) {
+        const FileRecord& record = index_.get_record(*index_.find_file(file_id));
+        return record.status.size > 0 && record.sent.offset == 0;
+      };
+      if (std::any_of(queue_.begin(), first, is_unsent)) {
         Reporter::print_notice(
             fmt::format("{:?}, where version 0.1.0 stopped, is gone or modified, so the older files count as unsent; "
                         "any that it has sent may be repeated",

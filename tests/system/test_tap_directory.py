@@ -845,7 +845,10 @@ def test_removed_file_of_a_released_cursor_is_reported(cluster: Cluster, directo
     # An unchanged file is not the cursor's, whatever its name.
     arguments = install_released_cursor(directory, "older", "part0", "part0.1", "part0.gz")
     (directory / "part0").unlink()
-    assert ["may be repeated" in cluster.run(*arguments).stderr for _ in range(2)] == [True, False]
+    assert "may be repeated" in cluster.run(*arguments).stderr
+    assert "may be repeated" not in cluster.run(*arguments).stderr
+    (directory / "older").chmod(0o640)  # The tap verifies the sent file again.
+    assert "may be repeated" not in cluster.run(*arguments).stderr
     counts = read_delivery(cluster, "rotation").counts
     assert counts["part0.1"] == counts["part0.gz"] == 1
 
