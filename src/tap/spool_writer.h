@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "base/time.h"
 #include "tap/capture_scanner.h"
@@ -54,6 +55,8 @@ class SpoolWriter {
   bool has_space(uint64_t reserved_bytes = 0) const;
   /// Waits briefly for a release. It publishes first if nothing else could be released.
   void wait_for_release();
+  /// Returns the time for which it has waited for space since the previous call.
+  Duration take_wait_time() { return std::exchange(wait_time_, 0s); }
 
   size_t get_read_bytes() const;
   uint32_t get_chunk_bytes() const { return spool_.get_settings().chunk_bytes; }
@@ -66,6 +69,7 @@ class SpoolWriter {
   /// `header` has what is not derived from the bytes; `packet_count` is of the bytes.
   void append(FragmentHeader header, ByteView bytes = {}, uint64_t packet_count = 0);
   void wait_for_file_system(const NoSpaceError& error);
+  void wait_for_space(bool is_file_system_full);
 
   Spool& spool_;
   State state_;
@@ -75,6 +79,7 @@ class SpoolWriter {
   InputPosition published_;
   TimePoint publication_time_;
   TimePoint next_quiet_time_;
+  Duration wait_time_{};
   uint64_t dropped_packet_count_ = 0;
   bool is_input_damaged_ = false;
   bool has_reported_full_file_system_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <fmt/core.h>
+#include <sys/socket.h>
 
 namespace eagerpipe {
 namespace {
@@ -29,6 +30,14 @@ bool has_input(const InputReader& reader) {
 void StreamSet::add_stream(const std::string& name, InputReader reader, const std::string& peer_host) {
   streams_.push_back({name, std::move(reader), StreamCapture(context_.writer, kind_), peer_host,
                       std::chrono::system_clock::now().time_since_epoch()});
+  set_reset_on_close(streams_.back(), true);
+}
+
+void StreamSet::set_reset_on_close(const Stream& stream, bool is_enabled) {
+  if (!stream.peer_host.empty()) {
+    const linger option{.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
+    ::setsockopt(stream.reader.get_descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
+  }
 }
 
 void StreamSet::read_streams(int listener) {
@@ -39,12 +48,7 @@ void StreamSet::read_streams(int listener) {
   }
   // A stopping tap takes the backlog, which its writers consider delivered, beyond the spool's limit.
   if (!stop_time_ && !writer.has_space()) {
-    const TimePoint start_time = Clock::now();
     writer.wait_for_release();
-    for (Stream& stream : streams_) {
-      stream.read_time += Clock::now() - start_time;
-      stream.first_read_time += Clock::now() - start_time;
-    }
     return;
   }
   update_holds();
@@ -88,8 +92,17 @@ bool StreamSet::read_to_end() {
   return has_read_input_;
 }
 
+void StreamSet::exclude_wait_time(TimePoint now) {
+  const Duration wait_time = context_.writer.take_wait_time();
+  for (Stream& stream : streams_) {
+    stream.read_time = std::min(now, stream.read_time + wait_time);
+    stream.first_read_time = std::min(now, stream.first_read_time + wait_time);
+  }
+}
+
 void StreamSet::update_holds() {
   const TimePoint now = Clock::now();
+  exclude_wait_time(now);
   Duration earliest_time = Duration::max();
   Duration earliest_replay_time = Duration::max();
   for (Stream& stream : streams_) {
@@ -116,8 +129,8 @@ void StreamSet::update_holds() {
     if (!is_active(stream, now)) {
       continue;
     }
-    const bool is_current = stream.has_spooled_packet ? stream.capture.is_current() : stream.starts_current;
-    bool is_held = may_hold && !is_current && *stream.packet_time - kMaxPacketTimeDifference > earliest_replay_time;
+    stream.is_live |= stream.capture.is_current();
+    bool is_held = may_hold && !stream.is_live && *stream.packet_time - kMaxPacketTimeDifference > earliest_replay_time;
     if (Stream* predecessor = may_hold && !is_held ? find_predecessor(stream, now) : nullptr) {
       (stream.is_upload ? predecessor->is_awaited : predecessor->is_awaited_by_live_stream) = is_held = true;
     }
@@ -136,7 +149,9 @@ void StreamSet::update_holds() {
     }
     stream.capture.write_records();
     stream.packet_time = stream.capture.find_packet_time();
-    stream.has_spooled_packet = true;
+    if (!std::exchange(stream.has_spooled_packet, true)) {
+      set_reset_on_close(stream, false);
+    }
   }
 }
 
@@ -208,7 +223,7 @@ bool StreamSet::read_stream(Stream& stream) {
     stream.first_packet_time = stream.packet_time.value_or(0s);
     stream.first_read_time = stream.packet_time ? stream.read_time : stream.first_read_time;
     stream.is_upload = stream.packet_time && *stream.packet_time < stream.open_wall_time - kMaxLiveStartDelay;
-    stream.starts_current = stream.packet_time && StreamCapture::is_current_time(*stream.packet_time);
+    stream.is_live = stream.packet_time && StreamCapture::is_current_time(*stream.packet_time);
     may_get_backlog_ |= stream.is_upload;
     update_holds();
   }
@@ -238,6 +253,7 @@ void StreamSet::finish_stream(Stream& stream) {
 }
 
 void StreamSet::record_end(const Stream& stream) {
+  set_reset_on_close(stream, false);
   if (stream.packet_time) {
     may_get_backlog_ |= !stream.has_left;
     leave_time_ = Clock::now();

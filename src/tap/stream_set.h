@@ -44,8 +44,8 @@ class StreamSet {
     TimePoint first_read_time = std::chrono::steady_clock::now();
     /// Its first packet precedes its connection.
     bool is_upload = false;
-    /// Its first packet was current when it was read. A hold does not change that.
-    bool starts_current = false;
+    /// A packet was current when it was read. It stays set, because the tap's own waits make later packets old.
+    bool is_live = false;
     bool is_held = false;
     /// The end of its last hold.
     std::optional<TimePoint> release_time{};
@@ -62,6 +62,11 @@ class StreamSet {
     bool has_left = false;
   };
 
+  /// The first read of an accepted connection may be held in memory. If the tap then crashes, the sender must get a
+  /// reset, as it does for unread bytes, because it takes an orderly close for a confirmation.
+  static void set_reset_on_close(const Stream& stream, bool is_enabled);
+  /// No stream is read while the spool waits for space, so that time makes none idle or slow.
+  void exclude_wait_time(TimePoint now);
   /// The stream has one clock, so a later capture would end the flows of an earlier one. This holds a replay back while
   /// an earlier one is catching up. A live capture is never held, because its writer would drop packets.
   void update_holds();

@@ -6,6 +6,7 @@
 //   terminate: a read removes the fault, and raises SIGTERM twice, as timeout(1) does.
 //   sync:  fdatasync removes the fault, and fails with EIO.
 //   write: pwritev fails with EIO.
+//   full:  pwritev fails with ENOSPC.
 #undef _FORTIFY_SOURCE
 
 #include <algorithm>
@@ -88,10 +89,11 @@ extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset
 }
 
 extern "C" ssize_t pwritev(int descriptor, const iovec* parts, int count, off_t offset) {
-  if (find_fault(descriptor).action != "write") {
+  const std::string action = find_fault(descriptor).action;
+  if (action != "write" && action != "full") {
     return ::syscall(SYS_pwritev, descriptor, parts, count, offset, 0);
   }
-  errno = EIO;
+  errno = action == "full" ? ENOSPC : EIO;
   return -1;
 }
 

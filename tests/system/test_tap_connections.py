@@ -10,9 +10,11 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import TIMEOUT_S, Cluster, ExitCode, wait_until
+from file_faults import FileFaults
 from numbered_packets import (
     PCAP_HEADER,
     build_capture,
@@ -39,11 +41,10 @@ def get_address(cluster: Cluster) -> tuple[str, int]:
     return cluster.get_client_config()["seeds"][0].split(":")[0], 1999
 
 
-def start_listener(cluster: Cluster, *options: object) -> Tap:
+def start_listener(cluster: Cluster, *options: object, **process_options: Any) -> Tap:
     address = "{}:{}".format(*get_address(cluster))
-    return cluster.start(
-        "send", "--stream", "name", "--flush-interval-ms", 20, "--follow", "--listen", address, *options
-    )
+    arguments = ("send", "--stream", "name", "--flush-interval-ms", 20, "--follow", "--listen", address, *options)
+    return cluster.start(*arguments, **process_options)
 
 
 def open_connection(cluster: Cluster) -> socket.socket:
@@ -222,11 +223,59 @@ def test_live_sender_waits_only_for_a_part_of_a_replay(cluster: Cluster) -> None
         for index in range(2000):
             replay.sendall(build_padding(10**9 + index, 20))
             if index == 100:
-                live.sendall(PCAP_HEADER + build_record("live", int(time.time()) + 1))
+                live.sendall(PCAP_HEADER + build_padding(int(time.time()) + 1, 200))  # More than one read.
                 live.shutdown(socket.SHUT_WR)
             if select.select([live], [], [], 0)[0]:
                 return
     pytest.fail("the tap has not closed the live connection during 40 MB of the replay")
+
+
+def open_connection_from_another_host(cluster: Cluster) -> socket.socket:
+    return socket.create_connection(get_address(cluster), source_address=(get_address(cluster)[0], 0))
+
+
+def test_kill_does_not_confirm_a_held_upload(cluster: Cluster) -> None:
+    tap = start_listener(cluster)
+    names = make_names("upload", 500)
+    with open_connection(cluster) as replay, open_connection_from_another_host(cluster) as upload:
+        replay.sendall(PCAP_HEADER + build_record("replay", 10**9))
+        upload.sendall(PCAP_HEADER + b"".join(build_record(name, 10**9 + 3600) for name in names))
+        upload.shutdown(socket.SHUT_WR)
+        wait_for_query(cluster, "replay")
+        tap.kill()
+        tap.wait()
+        try:
+            upload.recv(1)
+        except ConnectionResetError:
+            return
+    # On a slow machine the hold has ended before the kill.
+    start_listener(cluster)
+    wait_for_query(cluster, names[-1])
+
+
+def test_kill_does_not_reset_a_spooled_upload(cluster: Cluster) -> None:
+    tap = start_listener(cluster)
+    with open_connection(cluster) as upload:
+        upload.sendall(build_capture(["upload"]))
+        wait_for_query(cluster, "upload")
+        tap.kill()
+        assert upload.recv(1) == b""
+
+
+def test_full_file_system_does_not_end_the_hold_of_a_later_replay(cluster: Cluster, tmp_path: Path) -> None:
+    faults = FileFaults(tmp_path / "fault")
+    faults.set_fault("full", "spool-")
+    tap = start_listener(cluster, "--spool-bytes", 1 << 19, env=faults.environment, stderr=subprocess.PIPE)
+    assert tap.stderr is not None
+    with open_connection(cluster) as earlier, open_connection_from_another_host(cluster) as later:
+        earlier.sendall(PCAP_HEADER + build_padding(10**9, 300) + build_record("earlier", 10**9))  # Five reads.
+        assert b"as space becomes free" in tap.stderr.readline()
+        later.sendall(PCAP_HEADER + build_record("later", 10**9 + 3600))
+    time.sleep(3)  # Longer than a connection without input holds another.
+    faults.clear_fault()
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    check_ordered_delivery(cluster, ["earlier", "later"])
 
 
 def test_live_connection_does_not_interleave_consecutive_uploads(cluster: Cluster) -> None:
