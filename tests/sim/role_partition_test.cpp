@@ -84,6 +84,70 @@ TEST_P(ClientPartitionKnownIssue, HolderThatOnlyClientsCannotReachIsReplaced) {
 INSTANTIATE_TEST_SUITE_P(Holders, ClientPartitionTest, testing::Values("ingress-0", "sink-0"));
 INSTANTIATE_TEST_SUITE_P(Holders, ClientPartitionKnownIssue, testing::Values("ingress-0", "sink-0"));
 
+/// The parameter is the role that gets a fourth node.
+class AddedHolderTest : public ScriptedClusterTest, public testing::WithParamInterface<std::string> {
+ protected:
+  /// Without `is_reachable`, the node advertises a TCP port on which it does not listen. Its own connections work.
+  void add_holder(bool is_reachable) {
+    schedule_.partition_count = 12;
+    ++std::ranges::find(schedule_.roles, GetParam(), &RolePlan::name)->node_count;
+    cluster_.emplace(simulation_, schedule_, history_.emplace(simulation_, schedule_), nullptr,
+                     [&](NodeConfig& config) {
+                       --config.controller.expected_node_count;
+                       if (config.name == name_ && !is_reachable) {
+                         config.advertised_addresses[0].tcp_port += 100;
+                       }
+                     });
+    cluster_->get_node(name_).stop(false);
+    ASSERT_TRUE(cluster_->create_consumer());
+    simulation_.run_for(2s);
+    cluster_->get_node(name_).start();
+    // The status is not stable until the controllers have heartbeats and reports about the node.
+    simulation_.run_for(5s);
+  }
+
+  [[nodiscard]] testing::AssertionResult wait_for_status(bool is_healthy) {
+    for (const TimePoint deadline = simulation_.get_time() + 30s; simulation_.get_time() < deadline;) {
+      const nlohmann::json status = execute_request("status").body;
+      if ((status.at("impaired_nodes").empty() && status.at("problems").empty()) == is_healthy) {
+        return testing::AssertionSuccess() << status;
+      }
+      simulation_.run_for(100ms);
+    }
+    return testing::AssertionFailure() << "is_healthy is not " << is_healthy << " within 30 s";
+  }
+
+  const std::string name_ = GetParam() + "-3";
+};
+
+TEST_P(AddedHolderTest, ReachableHolderIsNeverReportedAsUnhealthy) {
+  add_holder(true);
+  EXPECT_FALSE(wait_for_status(false));
+  EXPECT_TRUE(cluster_->is_fully_replicated(GetParam()));
+}
+
+TEST_P(AddedHolderTest, HolderThatReachesNoOtherHolderIsNeverReportedAsHealthy) {
+  add_holder(true);
+  for (const std::string role : {"ingress", "sink"}) {
+    for (const char* suffix : {"-0", "-1", "-2"}) {
+      simulation_.get_fabric().set_partitioned(name_, role + suffix, true);
+    }
+  }
+  simulation_.run_for(5s);
+  EXPECT_FALSE(wait_for_status(true));
+}
+
+using AddedHolderKnownIssue = AddedHolderTest;
+
+TEST_P(AddedHolderKnownIssue, HolderThatNoPeerCanConnectToIsNeverReportedAsHealthy) {
+  add_holder(false);
+  ASSERT_TRUE(execute_request("status").body["impaired_nodes"].contains(name_));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(wait_for_status(true)), "wait_for_status");
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, AddedHolderTest, testing::Values("ingress", "sink"));
+INSTANTIATE_TEST_SUITE_P(Roles, AddedHolderKnownIssue, testing::Values("ingress", "sink"));
+
 using StagePartitionTest = RolePartitionTest;
 
 TEST_F(StagePartitionTest, UnreachableStageNodeIsReportedAndImpairsNoHolder) {
