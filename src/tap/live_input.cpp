@@ -104,7 +104,7 @@ void serve_connections(const LiveContext& context, FileDescriptor listener, cons
     const size_t max_count = is_last_round || !is_followed ? SIZE_MAX
                              : context.writer.has_space()  ? kMaxConnectionCount
                                                            : 0;
-    streams.read_streams(streams.get_size() < max_count ? listener.get() : -1);
+    streams.read_streams(listener.get(), streams.get_size() < max_count);
     accept_connections(context, streams, listener, address, is_followed, max_count);
   }
   // The kernel now refuses further senders.

@@ -19,10 +19,16 @@ constexpr Duration kMaxBacklogTime = 30s;
 constexpr Duration kMaxActiveIdleTime = 2s;
 /// A capture whose first packet precedes its connection by more than this is an upload.
 constexpr Duration kMaxLiveStartDelay = 2s;
+/// Well below the four minutes after which Linux can discard the unsent bytes of a closed connection without a window.
+constexpr Duration kMaxReplayHoldTime = 60s;
+
+bool is_readable(int descriptor) {
+  pollfd request{.fd = descriptor, .events = POLLIN};
+  return ::poll(&request, 1, 0) > 0;
+}
 
 bool has_input(const InputReader& reader) {
-  pollfd request{.fd = reader.get_descriptor(), .events = POLLIN};
-  return reader.has_buffered_input() || ::poll(&request, 1, 0) > 0;
+  return reader.has_buffered_input() || is_readable(reader.get_descriptor());
 }
 
 }  // namespace
@@ -40,7 +46,7 @@ void StreamSet::set_reset_on_close(const Stream& stream, bool is_enabled) {
   }
 }
 
-void StreamSet::read_streams(int listener) {
+void StreamSet::read_streams(int listener, bool is_accepting) {
   SpoolWriter& writer = context_.writer;
   if (context_.is_stopping && !stop_time_) {
     stop_time_ = Clock::now();
@@ -58,16 +64,16 @@ void StreamSet::read_streams(int listener) {
     requests_.push_back({.fd = stream.is_held ? -1 : stream.reader.get_descriptor(), .events = POLLIN});
     timeout_ms = !stream.is_held && (stream.reader.has_buffered_input() || is_grace_over(stream)) ? 0 : timeout_ms;
   }
-  requests_.push_back({.fd = listener, .events = POLLIN});
+  requests_.push_back({.fd = is_accepting ? listener : -1, .events = POLLIN});
   if (::poll(requests_.data(), requests_.size(), timeout_ms) < 0) {
     return;
   }
   auto request = requests_.begin();
   bool has_partial_record = false;
   for (auto stream = streams_.begin(); stream != streams_.end();) {
-    const bool is_readable = (request++)->revents != 0 || stream->reader.has_buffered_input();
+    const bool has_bytes = (request++)->revents != 0 || stream->reader.has_buffered_input();
     bool has_ended = false;
-    if (!stream->is_held && is_readable) {
+    if (!stream->is_held && has_bytes) {
       has_ended = read_stream(*stream);
     } else if (!stream->is_held && is_grace_over(*stream)) {
       record_wait_timeout(*stream);
@@ -81,7 +87,10 @@ void StreamSet::read_streams(int listener) {
     stream = has_ended ? streams_.erase(stream) : std::next(stream);
   }
   writer.set_partial_packet(has_partial_record);
-  advance_quiet_time();
+  // A connection that is not yet accepted may have earlier packets.
+  if (listener < 0 || !is_readable(listener)) {
+    advance_quiet_time();
+  }
 }
 
 bool StreamSet::read_to_end() {
@@ -130,7 +139,9 @@ void StreamSet::update_holds() {
       continue;
     }
     stream.is_live |= stream.capture.is_current();
-    bool is_held = may_hold && !stream.is_live && *stream.packet_time - kMaxPacketTimeDifference > earliest_replay_time;
+    const bool is_ahead = !stream.is_live && *stream.packet_time - kMaxPacketTimeDifference > earliest_replay_time;
+    stream.hold_deadline = is_ahead ? std::min(stream.hold_deadline, now + kMaxReplayHoldTime) : TimePoint::max();
+    bool is_held = may_hold && is_ahead && now < stream.hold_deadline;
     if (Stream* predecessor = may_hold && !is_held ? find_predecessor(stream, now) : nullptr) {
       (stream.is_upload ? predecessor->is_awaited : predecessor->is_awaited_by_live_stream) = is_held = true;
     }

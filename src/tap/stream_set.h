@@ -19,8 +19,8 @@ class StreamSet {
 
   void add_stream(const std::string& name, InputReader reader, const std::string& peer_host = "");
   size_t get_size() const { return streams_.size(); }
-  /// Waits briefly for input or for `listener`, and spools one read of each stream.
-  void read_streams(int listener = -1);
+  /// Waits briefly for input or, with `is_accepting`, for `listener`, and spools one read of each stream.
+  void read_streams(int listener = -1, bool is_accepting = false);
   /// Returns whether it has read any byte.
   bool read_to_end();
   /// Lets idle flows end if every sender is quiet or has left. read_streams calls it.
@@ -47,6 +47,8 @@ class StreamSet {
     /// A packet was current when it was read. It stays set, because the tap's own waits make later packets old.
     bool is_live = false;
     bool is_held = false;
+    /// Ends its wait for an earlier replay.
+    TimePoint hold_deadline = TimePoint::max();
     /// The end of its last hold.
     std::optional<TimePoint> release_time{};
     bool has_spooled_packet = false;

@@ -1,6 +1,7 @@
 """Inputs that `send` cannot yet deliver exactly once, or count exactly."""
 
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable
@@ -22,12 +23,15 @@ from numbered_packets import (
 )
 from stream_results import SMALL_CLUSTER
 from test_tap_connections import (
+    build_padding,
     is_live_sender_read_during_a_replay,
     open_connection,
     send_after_an_empty_connection,
     send_backlog_and_live_packet,
     send_overlapping_uploads,
+    send_upload_during_a_long_replay,
     start_listener,
+    start_listener_on_a_full_file_system,
 )
 from test_tap_directory import (
     build_cycle,
@@ -140,6 +144,30 @@ def test_replay_beside_a_live_connection_splits_no_flow(cluster: Cluster) -> Non
     tap.terminate()
     tap.wait(TIMEOUT_S)
     assert len(cluster.read_results(1, "--event-type", "flow")) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a longer hold would lose the upload")
+def test_long_replay_beside_a_later_upload_splits_no_flow(cluster: Cluster) -> None:
+    send_upload_during_a_long_replay(cluster)
+    assert len(cluster.read_results(1, "--event-type", "flow")) == 2
+
+
+@pytest.mark.parametrize(
+    "sender_timeout_ms",
+    [0, pytest.param(500, marks=pytest.mark.xfail(strict=True, reason="the tap has no space for its bytes"))],
+)
+def test_closed_upload_outlasts_a_full_spool(cluster: Cluster, tmp_path: Path, sender_timeout_ms: int) -> None:
+    """A short TCP_USER_TIMEOUT stands in for the minutes that the sender's kernel waits by default."""
+    tap, faults = start_listener_on_a_full_file_system(cluster, tmp_path)
+    with open_connection(cluster) as upload:
+        upload.settimeout(TIMEOUT_S)
+        upload.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, sender_timeout_ms)
+        upload.sendall(PCAP_HEADER + build_padding(10**9, 1000) + build_record("end", 10**9))
+    time.sleep(4)
+    faults.clear_fault()
+    tap.terminate()
+    tap.wait(TIMEOUT_S)
+    check_delivery(cluster, ["end"])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an idle connection, which blocks no other")

@@ -14,7 +14,7 @@ from typing import Any
 
 import pytest
 from conftest import TIMEOUT_S, Cluster, ExitCode, wait_until
-from file_faults import FileFaults
+from file_faults import FileFaults, wait_until_stopped
 from numbered_packets import (
     PCAP_HEADER,
     build_capture,
@@ -262,10 +262,14 @@ def test_kill_does_not_reset_a_spooled_upload(cluster: Cluster) -> None:
         assert upload.recv(1) == b""
 
 
-def test_full_file_system_does_not_end_the_hold_of_a_later_replay(cluster: Cluster, tmp_path: Path) -> None:
+def start_listener_on_a_full_file_system(cluster: Cluster, tmp_path: Path) -> tuple[Tap, FileFaults]:
     faults = FileFaults(tmp_path / "fault")
     faults.set_fault("full", "spool-")
-    tap = start_listener(cluster, "--spool-bytes", 1 << 19, env=faults.environment, stderr=subprocess.PIPE)
+    return start_listener(cluster, "--spool-bytes", 1 << 19, env=faults.environment, stderr=subprocess.PIPE), faults
+
+
+def test_full_file_system_does_not_end_the_hold_of_a_later_replay(cluster: Cluster, tmp_path: Path) -> None:
+    tap, faults = start_listener_on_a_full_file_system(cluster, tmp_path)
     assert tap.stderr is not None
     with open_connection(cluster) as earlier, open_connection_from_another_host(cluster) as later:
         earlier.sendall(PCAP_HEADER + build_padding(10**9, 300) + build_record("earlier", 10**9))  # Five reads.
@@ -276,6 +280,48 @@ def test_full_file_system_does_not_end_the_hold_of_a_later_replay(cluster: Clust
     tap.terminate()
     assert tap.wait(TIMEOUT_S) == 0
     check_ordered_delivery(cluster, ["earlier", "later"])
+
+
+def send_upload_during_a_long_replay(cluster: Cluster) -> None:
+    """Linux discards a closed connection's unsent bytes after four minutes or more without a window."""
+    tap = start_listener(cluster)
+    with open_connection(cluster) as replay, open_connection_from_another_host(cluster) as upload:
+        replay.sendall(PCAP_HEADER + build_record("replay", 10**9))
+        upload.sendall(PCAP_HEADER + build_record("upload", 10**9 + 3600))
+        upload.shutdown(socket.SHUT_WR)
+        for offset_s in range(1, 1000):
+            if select.select([upload], [], [], 0.1)[0]:
+                break
+            replay.sendall(build_record("replay", 10**9 + offset_s))
+        else:
+            pytest.fail("the tap has not closed the upload during 100 s of the replay")
+        replay.sendall(build_record("replay", 10**9 + offset_s))
+    tap.terminate()
+    tap.wait(TIMEOUT_S)
+
+
+def test_upload_is_read_before_its_sender_would_discard_it(cluster: Cluster) -> None:
+    send_upload_during_a_long_replay(cluster)
+    wait_for_query(cluster, "upload")
+
+
+def test_unaccepted_connections_are_no_quiet_time(cluster: Cluster) -> None:
+    tap = start_listener(cluster)
+    time_s = int(time.time()) + 1
+    with open_connection(cluster) as first:
+        first.sendall(PCAP_HEADER + build_record("query", time_s))
+        first.shutdown(socket.SHUT_WR)
+        first.recv(1)
+    tap.send_signal(signal.SIGSTOP)
+    wait_until_stopped(tap.pid)
+    with open_connection(cluster) as second:
+        second.sendall(PCAP_HEADER + build_record("last", time_s + 1))
+    time.sleep(5)  # Longer than the flow's timeout.
+    tap.send_signal(signal.SIGCONT)
+    wait_for_query(cluster, "last")
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    assert len(cluster.read_results(1, "--event-type", "flow")) == 1
 
 
 def test_live_connection_does_not_interleave_consecutive_uploads(cluster: Cluster) -> None:
