@@ -36,11 +36,10 @@ bool has_input(const InputReader& reader) {
 void StreamSet::add_stream(const std::string& name, InputReader reader, const std::string& peer_host) {
   streams_.push_back({name, std::move(reader), StreamCapture(context_.writer, kind_), peer_host,
                       std::chrono::system_clock::now().time_since_epoch()});
-  set_reset_on_close(streams_.back(), true);
 }
 
-void StreamSet::set_reset_on_close(const Stream& stream, bool is_enabled) {
-  if (!stream.peer_host.empty()) {
+void StreamSet::set_reset_on_close(Stream& stream, bool is_enabled) {
+  if (!stream.peer_host.empty() && std::exchange(stream.resets_on_close, is_enabled) != is_enabled) {
     const linger option{.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
     ::setsockopt(stream.reader.get_descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
   }
@@ -158,12 +157,15 @@ void StreamSet::update_holds() {
                       "split their flows; give each sender a port of its own",
                       stream.name, to_seconds(*stream.packet_time - earliest_time)));
     }
-    stream.capture.write_records();
-    stream.packet_time = stream.capture.find_packet_time();
-    if (!std::exchange(stream.has_spooled_packet, true)) {
-      set_reset_on_close(stream, false);
-    }
+    spool_records(stream);
+    stream.has_spooled_packet = true;
   }
+}
+
+void StreamSet::spool_records(Stream& stream) {
+  stream.capture.write_records();
+  stream.packet_time = stream.capture.find_packet_time();
+  set_reset_on_close(stream, stream.reader.has_buffered_input());
 }
 
 StreamSet::Stream* StreamSet::find_predecessor(const Stream& stream, TimePoint now) {
@@ -211,6 +213,7 @@ bool StreamSet::is_catching_up(const Stream& stream, TimePoint now) {
 bool StreamSet::read_stream(Stream& stream) {
   const uint64_t previous_raw_bytes = stream.reader.get_raw_bytes();
   std::optional<size_t> size;
+  set_reset_on_close(stream, true);
   try {
     size = stream.reader.read_once(stream.capture.get_space(context_.writer.get_read_bytes()));
   } catch (const Error& error) {
@@ -239,8 +242,7 @@ bool StreamSet::read_stream(Stream& stream) {
     update_holds();
   }
   if (!stream.is_held) {
-    stream.capture.write_records();
-    stream.packet_time = stream.capture.find_packet_time();
+    spool_records(stream);
   }
   if (stream.packet_time) {
     stream.clock.record_read(stream.read_time, *stream.packet_time, stream.capture.has_partial_record());
@@ -263,7 +265,7 @@ void StreamSet::finish_stream(Stream& stream) {
   }
 }
 
-void StreamSet::record_end(const Stream& stream) {
+void StreamSet::record_end(Stream& stream) {
   set_reset_on_close(stream, false);
   if (stream.packet_time) {
     may_get_backlog_ |= !stream.has_left;

@@ -52,6 +52,7 @@ class StreamSet {
     /// The end of its last hold.
     std::optional<TimePoint> release_time{};
     bool has_spooled_packet = false;
+    bool resets_on_close = false;
     /// Without it, the stream waits only while a predecessor has unread bytes.
     bool waits_for_bytes_in_flight = true;
     /// A later stream waits for its end, and the raw bytes that were read during such waits.
@@ -64,9 +65,10 @@ class StreamSet {
     bool has_left = false;
   };
 
-  /// The first read of an accepted connection may be held in memory. If the tap then crashes, the sender must get a
-  /// reset, as it does for unread bytes, because it takes an orderly close for a confirmation.
-  static void set_reset_on_close(const Stream& stream, bool is_enabled);
+  /// A sender takes an orderly close for a confirmation. So if the tap exits while bytes of an accepted connection are
+  /// only in memory, that must be reset, as it is with unread bytes.
+  static void set_reset_on_close(Stream& stream, bool is_enabled);
+  static void spool_records(Stream& stream);
   /// No stream is read while the spool waits for space, so that time makes none idle or slow.
   void exclude_wait_time(TimePoint now);
   /// The stream has one clock, so a later capture would end the flows of an earlier one. This holds a replay back while
@@ -88,7 +90,7 @@ class StreamSet {
   void finish_stream(Stream& stream);
   /// Its packets are from before the request to stop, so its writer may have more of them.
   bool has_backlog(const Stream& stream) const;
-  void record_end(const Stream& stream);
+  void record_end(Stream& stream);
   /// The start of the stream's time limits after the request to stop. They exclude the time for which it is held.
   TimePoint get_drain_start_time(const Stream& stream) const;
   bool is_grace_over(const Stream& stream) const;

@@ -1,5 +1,6 @@
 """`send --listen --follow` with many or concurrent senders."""
 
+import gzip
 import select
 import signal
 import socket
@@ -280,6 +281,31 @@ def test_full_file_system_does_not_end_the_hold_of_a_later_replay(cluster: Clust
     tap.terminate()
     assert tap.wait(TIMEOUT_S) == 0
     check_ordered_delivery(cluster, ["earlier", "later"])
+
+
+def check_kill_resets_upload(tap: Tap, upload: socket.socket, content: bytes) -> None:
+    upload.sendall(content)
+    upload.shutdown(socket.SHUT_WR)
+    time.sleep(0.5)  # The tap reads it. Unread bytes would cause a reset too.
+    tap.kill()
+    with pytest.raises(ConnectionResetError):
+        upload.recv(1)
+
+
+def test_kill_does_not_confirm_a_read_that_waits_for_the_file_system(cluster: Cluster, tmp_path: Path) -> None:
+    tap, faults = start_listener_on_a_full_file_system(cluster, tmp_path)
+    faults.clear_fault()
+    with open_connection(cluster) as upload:
+        upload.sendall(build_capture(["first"]))
+        wait_for_query(cluster, "first")
+        faults.set_fault("full", "spool-")
+        check_kill_resets_upload(tap, upload, build_record("second"))
+
+
+def test_kill_does_not_confirm_compressed_bytes_that_wait_for_the_spool(cluster: Cluster) -> None:
+    tap = start_listener(cluster, "--spool-bytes", 65_536, "--rate-mbit-s", 0.1)
+    with open_connection(cluster) as upload:
+        check_kill_resets_upload(tap, upload, gzip.compress(PCAP_HEADER + build_padding(10**9, 10_000)))
 
 
 def send_upload_during_a_long_replay(cluster: Cluster) -> None:
