@@ -1,14 +1,25 @@
-# ZT6: a rerun trusts the position of an earlier generation whose abort is not complete
+# ZT6: a rerun trusted the position of an earlier generation whose abort was not complete
 
-**Found by** a model tester. **Open**; no fix was tried.
+**Found by** a model tester. 0.2.0 has the loss too; the refusal was a regression of [YF1's fix](bug-yf1-shorter-copy-of-an-aborted-generation.md).
 
-**Symptom.** Generation 0 has chunks without results, and generation 1 exists. `stream abort --generation 0` returns while the sink is unreachable. A rerun of the input then sends nothing and exits with 0, and the abort discards all 200 packets.
-A shorter input is refused with 65, although none of it is delivered. Another rerun after the sink's return sends either.
+**Symptom.** Generation 0 has chunks without results, and generation 1 exists. `stream abort --generation 0` returns while the sink is unreachable. A rerun of the input then sent nothing and exited with 0, and the abort discarded all 200 packets.
+A shorter input was refused with 65, although none of it was delivered. Both libraries' `send_file` did the same. A directory's run exited with 0 instead of 11, also during the latest generation's abort, because its query gets no busy reply.
 
-**Cause.** `Ingress::list_generations` lists the accepted position, which is rolled back only when the sink's is known. `TapSession::resume_stream` replies busy until then only for the latest generation. The list does not tell the tap that a position is not final.
+**Cause.** `Ingress::list_generations` listed the accepted position, which is rolled back only when the sink's is known. `TapSession::resume_stream` replies busy until then only for the latest generation.
 
-**Options.** A busy reply for an earlier generation too would stall the name's live tap after a reconnection, for as long as that sink is unreachable. A flag in the list changes the protocol.
+**Fix.**
+- Ingress lists such a generation with the end of its known results, and appends `pending_aborts` to StreamOpened with its accepted position.
+- A tap compares its input with the accepted position. If that would make it skip or refuse input, it leaves the name, repeats the existing query until no abort is pending, and compares again. Python's `send_file` waits if the file starts like that generation.
+- While an abort is pending, the spool releases nothing before the verdict. A second comparison without the input's start would not report a discarded part between two intact generations.
+- The check of released input, such as a directory's ledger, uses the known results and does not wait.
+- The libraries' `Tap` continues only the latest generation, which the busy reply already covered.
 
-**The refusal is a regression** of [YF1's fix](bug-yf1-shorter-copy-of-an-aborted-generation.md), which stays: the refusal is reported and needs an unreachable sink, while the old repeat was silent and followed any abort.
+**Rejected, without a build.** A busy reply during any generation's abort stalls a live tap that restarts or begins a generation. One for `is_stored_input` alone misses pipes, directories and 0.2.0. Listing only the known results repeats packets if the sink has more.
 
-**Tests.** `test_rerun_during_an_abort_of_an_earlier_generation` is expected to fail. Its control is `test_rerun_after_an_abort_of_an_earlier_generation`.
+**Cost.** One appended field, which older clients ignore. A rerun that waits can time out with 11. Input that repeats another generation and fills the spool waits too.
+
+**Limits.** Ingress knows fewer results than the sink has if a progress message was lost, and after a change of its primary it knows only those of the checkpoint. During a pending abort, a tap of 0.2.0 then repeats the difference,
+and a directory or a killed pipe's successor can report a loss that does not happen ("is being aborted and may lose"). Neither case was run. A new tap with a cluster of 0.2.0 still has the bug.
+
+**Tests.** `test_rerun_during_an_abort_of_an_earlier_generation` was the expected failure. All of `test_tap_pending_abort.py` failed without the fix, except `test_live_taps_do_not_wait_for_a_pending_abort`, which guards against a stall.
+`PrefixVerifier.OnlyInputThatWouldBeSkippedDependsOnAPendingAbort` has the rule. The tester's script passes, and the 0.2.0 program's rerun delivers each packet once.

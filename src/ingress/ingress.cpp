@@ -231,12 +231,21 @@ void Ingress::list_generations(const StreamLog& latest, StreamOpened& reply) con
   for (auto position = streams_.lower_bound({name.tenant, name.name, 0}); position != end; ++position) {
     const IngressStream& stream = *position->second;
     const uint32_t generation = std::get<2>(position->first);
-    states[generation] = {{generation, stream.get_log().get_accepted_position(), stream.has_lost_data()},
-                          stream.get_log().get_record().input_mapping};
+    const StreamLog& log = stream.get_log();
+    GenerationState state{generation, log.get_accepted_position(), stream.has_lost_data()};
+    if (log.get_record().is_aborted && stream.is_abort_pending()) {
+      reply.pending_aborts.push_back(state);
+      // A tap that ignores `pending_aborts` must skip nothing that the abort can discard.
+      state.position = stream.get_result_position();
+      state.position.is_closed = true;
+    }
+    states[generation] = {state, log.get_record().input_mapping};
   }
   while (states.size() > StreamOpened::kMaxGenerationCount) {
     states.erase(states.begin());
   }
+  std::erase_if(reply.pending_aborts, [&](const GenerationState& state) { return !states.contains(state.generation); });
+  reply.pending_aborts.resize(std::min(reply.pending_aborts.size(), StreamOpened::kMaxPendingAbortCount));
   for (const auto& [state, mapping] : std::views::values(states)) {
     reply.generations.push_back(state);
     reply.input_mappings.push_back(mapping);

@@ -394,6 +394,11 @@ bool IngressStream::is_held(uint64_t sequence) const {
          routes_.get_poison_detector().is_held(sequence, result_count_, accepted_count);
 }
 
+StreamPosition IngressStream::get_result_position() const {
+  const StoredChunk* newest = log_.find_chunk(result_count_ - 1);
+  return newest == nullptr ? log_.get_checkpoint().position : newest->get_end_position();
+}
+
 uint64_t IngressStream::get_backlog_bytes() const {
   const StoredChunk* oldest = log_.find_chunk(result_count_);
   return oldest == nullptr ? 0 : log_.get_appended_position().byte_count - oldest->header.chunk.offset;

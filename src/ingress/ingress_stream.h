@@ -78,6 +78,10 @@ class IngressStream {
   bool check_in_use(uint64_t tap_id);
   /// The stream is aborted, or will be after its intact chunks.
   bool has_lost_data() const { return log_.get_record().is_aborted || log_.has_missing_chunks(); }
+  /// It has lost data, and its accepted position is not final.
+  bool is_abort_pending() const {
+    return has_lost_data() && (needs_sink_position() || !log_.get_accepted_position().is_closed);
+  }
   StreamChecksumVerifier& get_verifier() { return verifier_; }
   /// `payload` is all of the chunk's bytes, or empty if they follow. Returns false if the log has no space.
   bool begin_chunk(const ChunkHeader& header, const Slice& payload = {});
@@ -109,6 +113,8 @@ class IngressStream {
 
   /// The results that the sink is known to have committed.
   uint64_t get_result_count() const { return result_count_; }
+  /// The end of their chunks.
+  StreamPosition get_result_position() const;
   /// A chunk has begun and has no result.
   bool has_pending_chunk() const { return log_.find_chunk(result_count_) != nullptr; }
   /// The appended bytes without a result.

@@ -238,7 +238,7 @@ TapSession::Outcome TapSession::resume_stream(const OpenStream& request, Ingress
   if (stream.has_lost_data() && request.is_reconnect && (record.tap_id != request.tap_id || !record.is_aborted)) {
     return reject(Cause::kDataLost, std::string(kAbortedReason));
   }
-  if (stream.has_lost_data() && (stream.needs_sink_position() || !stream.get_log().get_accepted_position().is_closed)) {
+  if (stream.is_abort_pending()) {
     // The tap starts the next generation once it sees where this one has ended.
     return reply_busy(0, "the stream's latest generation is being aborted");
   }

@@ -141,7 +141,9 @@ struct GenerationState {
 /// Acknowledges every chunk below `position.next_sequence`.
 struct StreamOpened {
   static constexpr uint8_t kType = 3;
+  /// With both maxima, the message fits into a reply.
   static constexpr size_t kMaxGenerationCount = 1000;
+  static constexpr size_t kMaxPendingAbortCount = 200;
 
   uint32_t generation = 0;
   StreamPosition position;
@@ -159,6 +161,9 @@ struct StreamOpened {
   /// One for each of `generations`, with the default value if ingress has none. Version 0.2.0 sends no list, and does
   /// not understand InputMapping.
   std::vector<InputMapping> input_mappings;
+  /// The accepted positions of the listed generations whose abort waits for the sink. `generations` has only the end of
+  /// their known results, and the final position is between the two. Version 0.2.0 sends no list.
+  std::vector<GenerationState> pending_aborts;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -168,6 +173,7 @@ struct StreamOpened {
     serialize_appended(archive, max_chunk_bytes);
     serialize_appended(archive, is_reserved);
     serialize_appended(archive, input_mappings);
+    serialize_appended(archive, pending_aborts);
   }
 };
 

@@ -72,16 +72,32 @@ void ReadScheduler::run_turns() {
 }
 
 InputSender::InputSender(TapClient& client, ReadScheduler& scheduler, ChunkSource& source, Options options)
-    : scheduler_(scheduler), source_(source), options_(std::move(options)), activity_time_(scheduler.loop_.get_time()) {
-  stream_.emplace(client, options_.stream.tenant, options_.stream.name, static_cast<TapStreamHandler&>(*this));
-  options_.only_compares ? stream_->set_query() : stream_->set_exclusive();
-  stream_->set_stored_input(!options_.is_live);
+    : client_(client),
+      scheduler_(scheduler),
+      source_(source),
+      options_(std::move(options)),
+      activity_time_(scheduler.loop_.get_time()),
+      open_task_(scheduler.loop_, [this] { open_stream(); }) {
+  open_stream();
 }
 
 InputSender::~InputSender() {
   if (is_queued_) {
     std::erase(scheduler_.queue_, this);
   }
+}
+
+void InputSender::open_stream() {
+  stream_.emplace(client_, options_.stream.tenant, options_.stream.name, static_cast<TapStreamHandler&>(*this));
+  options_.only_compares || state_ == State::kAwaitingAborts ? stream_->set_query() : stream_->set_exclusive();
+  stream_->set_stored_input(!options_.is_live);
+}
+
+void InputSender::wait_for_aborts() {
+  state_ = State::kAwaitingAborts;
+  is_leaving_ = false;
+  rename_time_.reset();
+  open_stream();
 }
 
 void InputSender::request_turn() {
@@ -101,6 +117,9 @@ std::string InputSender::describe_wait() const {
   if (state_ == State::kVerifying && verified_position_.offset > verifier_->get_match().offset &&
       verified_position_.packet_count > 0) {
     return describe("the input may repeat an earlier generation; it is spooled until there is enough to compare");
+  }
+  if (state_ == State::kAwaitingAborts) {
+    return describe("the abort of a generation that may have this input waits for the sink");
   }
   if (state_ == State::kEnded || (state_ != State::kOpening && pending_.empty())) {
     return {};
@@ -153,6 +172,13 @@ void InputSender::on_opened(const StreamOpened& opened) {
 }
 
 void InputSender::on_name_in_use(const StreamOpened& opened) {
+  if (state_ == State::kAwaitingAborts) {
+    if (opened.pending_aborts.empty()) {
+      state_ = State::kOpening;
+      open_task_.schedule();
+    }
+    return;
+  }
   const TimePoint now = scheduler_.loop_.get_time();
   is_opening_next_generation_ = false;
   if (options_.only_compares) {
@@ -170,7 +196,7 @@ void InputSender::on_name_in_use(const StreamOpened& opened) {
 
 PrefixVerifier InputSender::create_verifier(const StreamOpened& opened) const {
   return {opened.generations, [this](uint32_t generation) { return options_.hint_store.load_hints(generation); },
-          options_.is_directory, opened.input_mappings};
+          options_.is_directory, opened.input_mappings, opened.pending_aborts};
 }
 
 std::string InputSender::find_loss_of_released_input(const StreamOpened& opened) const {
@@ -188,7 +214,11 @@ std::string InputSender::find_loss_of_released_input(const StreamOpened& opened)
   if ((last && last->is_expired) || std::ranges::any_of(opened.generations, has_released_end)) {
     return {};
   }
-  const auto describe_loss = [](uint32_t lost) { return fmt::format("generation {} has lost accepted data", lost); };
+  const auto describe_loss = [&](uint32_t lost) {
+    const bool is_pending = std::ranges::count(opened.pending_aborts, lost, &GenerationState::generation) > 0;
+    return fmt::format("generation {} {} accepted data", lost,
+                       is_pending ? "is being aborted and may lose" : "has lost");
+  };
   if (verifier_->has_lost_released_input(generation, released)) {
     return describe_loss(generation);
   }
@@ -223,7 +253,9 @@ void InputSender::start_verification(const StreamOpened& opened) {
     const Error failure(
         ExitCode::kUnavailable,
         describe(fmt::format("{}, which this tap has released and does not send again; {}", loss, kLostDataAdvice)));
-    options_.defer_loss ? options_.defer_loss(describe(loss), failure) : options_.report_failure(failure);
+    if (!std::exchange(has_reported_loss_, true)) {
+      options_.defer_loss ? options_.defer_loss(describe(loss), failure) : options_.report_failure(failure);
+    }
   } else if (!opened.generations.empty() && opened.generations.back().has_lost_data) {
     Reporter::print_notice(describe(
         fmt::format("generation {} lost data; input after its first {} bytes is sent again where this tap still has it",
@@ -275,6 +307,10 @@ void InputSender::handle_idle_source(bool is_full) {
 
 void InputSender::handle_full_source() {
   const std::optional<DryRunResult>& result = options_.dry_run_result;
+  if (verifier_->has_pending_abort() && verifier_->has_equal_packet()) {
+    wait_for_aborts();
+    return;
+  }
   // A pipe cannot be read again. A directory can, so none of its files is discarded before it is compared.
   if (options_.is_dry_run || (options_.is_directory ? result && verified_position_.offset <= result->accepted_offset
                                                     : verifier_->has_equal_packet())) {
@@ -292,6 +328,14 @@ void InputSender::handle_full_source() {
 }
 
 void InputSender::apply_verdict(Verdict verdict) {
+  if (verifier_->depends_on_pending_abort(verdict)) {
+    wait_for_aborts();
+    return;
+  }
+  // A verification that starts again needs the input's start, to find a part that the abort has discarded.
+  if (verdict == Verdict::kUndecided && verifier_->has_pending_abort()) {
+    return;
+  }
   const PrefixVerifier::Match& match = verifier_->get_match();
   // A short input stays until its verdict, because after a crash its start gives the offsets of later generations.
   if (verdict == Verdict::kSendRest || verified_position_.offset >= kStreamHeadBytes) {
@@ -607,6 +651,7 @@ void InputSender::release_memory(size_t byte_count) {
 void InputSender::end(Outcome outcome, const std::optional<Error>& failure) {
   state_ = State::kEnded;
   stream_.reset();
+  open_task_.cancel();
   pending_.clear();
   release_memory(pending_bytes_);
   options_.handle_end(outcome, failure);

@@ -118,7 +118,7 @@ class InputSender final : private TapStreamHandler {
  private:
   friend class ReadScheduler;
 
-  enum class State : uint8_t { kOpening, kVerifying, kSending, kEnded };
+  enum class State : uint8_t { kOpening, kVerifying, kAwaitingAborts, kSending, kEnded };
 
   struct PendingChunk {
     ChunkHeader header;
@@ -142,6 +142,10 @@ class InputSender final : private TapStreamHandler {
   size_t verify_fragment();
   size_t send_chunk();
 
+  /// Replaces `stream_`, so no call of its handler may be running.
+  void open_stream();
+  /// Leaves the name to other taps, and queries it until no abort is pending. The verification then starts again.
+  void wait_for_aborts();
   void start_verification(const StreamOpened& opened);
   /// Names the generation from which an abort, a recovery or a restore has taken chunks that the source has released.
   /// Empty if there is none.
@@ -172,6 +176,7 @@ class InputSender final : private TapStreamHandler {
   void end(Outcome outcome = Outcome::kSent, const std::optional<Error>& failure = {});
   std::string describe(std::string_view message) const;
 
+  TapClient& client_;
   ReadScheduler& scheduler_;
   ChunkSource& source_;
   Options options_;
@@ -182,6 +187,7 @@ class InputSender final : private TapStreamHandler {
   std::optional<TimePoint> rename_time_;
   /// The verification only finds where a sender under another name must start.
   bool is_leaving_ = false;
+  bool has_reported_loss_ = false;
 
   std::optional<PrefixVerifier> verifier_;
   /// The end of the fragments that the verifier has passed, and of those that a full source had to release unverified.
@@ -212,6 +218,7 @@ class InputSender final : private TapStreamHandler {
   size_t pending_bytes_ = 0;
   ByteView unread_;
   std::optional<TapStream> stream_;
+  Task open_task_;
 };
 
 }  // namespace eagerpipe

@@ -58,10 +58,14 @@ CaptureRecordPrefix scan_record_prefix(const InputChunk& chunk, size_t max_size)
 }
 
 PrefixVerifier::PrefixVerifier(const std::vector<GenerationState>& generations, const HintLoader& load_hints,
-                               bool is_directory, const std::vector<InputMapping>& mappings)
+                               bool is_directory, const std::vector<InputMapping>& mappings,
+                               const std::vector<GenerationState>& pending_aborts)
     : is_directory_(is_directory) {
-  for (const GenerationState& state : generations) {
-    Generation& generation = generations_.emplace_back(Generation{state});
+  for (const GenerationState& listed : generations) {
+    const auto pending = std::ranges::find(pending_aborts, listed.generation, &GenerationState::generation);
+    const bool is_abort_pending = pending != pending_aborts.end();
+    const GenerationState& state = is_abort_pending ? *pending : listed;
+    Generation& generation = generations_.emplace_back(Generation{state, listed.position, is_abort_pending});
     const size_t index = generations_.size() - 1;
     const uint64_t byte_count = state.position.byte_count;
     add_candidate(byte_count, index);
@@ -234,6 +238,7 @@ void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_
   // Unrelated captures have equal headers.
   const bool has_packets =
       record_offset > prefix.header_bytes || (is_at_end ? fragment.end : fragment.start).packet_count > 0;
+  has_matched_pending_abort_ |= generation.is_abort_pending && has_packets && offset > start_->offset;
   const Match match{generation.generation, offset, record_offset,
                     is_at_end && has_packets ? fragment.end : fragment.start};
   const auto get_rank = [](const Match& entry) {
@@ -304,7 +309,8 @@ PrefixVerifier::Verdict PrefixVerifier::finish() const {
       return Verdict::kComplete;
     }
   }
-  // A generation that has lost data counts too, because its position is the end of what it has delivered.
+  // A generation that has lost data counts too. Its position is the end of what it has delivered, except during its
+  // abort, for which see depends_on_pending_abort.
   const bool is_shorter = has_candidate([this](const Generation& generation) {
     const bool starts_later = generation.hint && static_cast<int64_t>(generation.hint->mapping.offset_difference +
                                                                       preamble_bytes_ - end_.offset) >= 0;
@@ -317,6 +323,15 @@ PrefixVerifier::Verdict PrefixVerifier::finish() const {
             continuation_->byte_count >= kStreamHeadBytes);
   });
   return is_shorter && match_.record_offset < end_.offset ? Verdict::kShorter : Verdict::kSendRest;
+}
+
+bool PrefixVerifier::depends_on_pending_abort(Verdict verdict) const {
+  const bool skips_unmatched_input =
+      verdict != Verdict::kUndecided && verdict != Verdict::kSendRest && match_.record_offset < end_.offset;
+  return has_matched_pending_abort_ ||
+         (skips_unmatched_input && std::ranges::any_of(candidates_, [this](const auto& entry) {
+            return generations_[entry.second].is_abort_pending;
+          }));
 }
 
 bool PrefixVerifier::is_overtaken() const {
@@ -390,7 +405,7 @@ bool PrefixVerifier::has_lost_released_input(uint32_t generation, const InputPos
   if (state == generations_.end() || !state->has_lost_data) {
     return false;
   }
-  const StreamPosition& end = state->position;
+  const StreamPosition& end = state->retained_position;
   const InputMapping mapping = state->hint.value_or(GenerationHint{}).mapping;
   if (end.byte_count == 0) {
     return mapping != InputMapping{} && mapping.start_offset < position.offset;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <set>
 #include <vector>
@@ -57,13 +58,18 @@ class PrefixVerifier {
   using HintLoader = std::function<std::vector<GenerationHint>(uint32_t generation)>;
 
   /// With `is_directory`, the input is all that a ledger has ever spooled, and a last fragment only ends a generation.
-  /// `mappings` is StreamOpened::input_mappings.
+  /// `mappings` is StreamOpened::input_mappings, and `pending_aborts` is that message's too.
   PrefixVerifier(const std::vector<GenerationState>& generations, const HintLoader& load_hints,
-                 bool is_directory = false, const std::vector<InputMapping>& mappings = {});
+                 bool is_directory = false, const std::vector<InputMapping>& mappings = {},
+                 const std::vector<GenerationState>& pending_aborts = {});
 
   Verdict add_fragment(const InputChunk& fragment);
   /// Decides although no fragment was the last.
   Verdict finish() const;
+
+  bool has_pending_abort() const { return std::ranges::any_of(generations_, &Generation::is_abort_pending); }
+  /// The match or `verdict` keeps input from being sent because of chunks that a pending abort can discard.
+  bool depends_on_pending_abort(Verdict verdict) const;
 
   const Match& get_match() const { return match_; }
   /// With kShorter: the end of the input that could not be compared.
@@ -90,12 +96,16 @@ class PrefixVerifier {
   /// although the match is later. Another name may have the bytes before `known_offset`.
   std::optional<uint32_t> find_incomplete_generation(uint64_t known_offset) const;
   /// `generation` is listed, and has lost accepted chunks of an input whose source has released all before `position`.
+  /// During an abort, the chunks without a known result count as lost.
   bool has_lost_released_input(uint32_t generation, const InputPosition& position) const;
   /// What is known of the input before `position`, which a spool has released.
   GenerationHint find_hint(const InputPosition& position) const;
 
  private:
   struct Generation : GenerationState {
+    /// The end of the chunks that no pending abort can discard. `position` is that of all accepted ones.
+    StreamPosition retained_position;
+    bool is_abort_pending = false;
     std::optional<GenerationHint> hint;
     bool is_from_this_host = false;
     /// Of a library's generation. It is no hint, because that generation may continue an earlier one.
@@ -163,6 +173,7 @@ class PrefixVerifier {
   std::optional<uint64_t> closed_offset_;
   bool is_open_generation_matched_ = false;
   bool is_position_unknown_ = false;
+  bool has_matched_pending_abort_ = false;
 };
 
 }  // namespace eagerpipe

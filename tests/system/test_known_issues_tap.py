@@ -51,7 +51,6 @@ from test_tap_incomplete_generations import (
     abort_extension_of_a_python_continuation,
     accept_without_results,
     block_hint_files,
-    check_rerun_after_an_abort_of_an_earlier_generation,
     recover_from_loss_of_ingress,
     send_and_expire_directory,
     send_in_small_chunks,
@@ -323,9 +322,3 @@ def test_live_connection_waits_for_a_held_backlog(cluster: Cluster) -> None:
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="it looks like a replay; a pause of 2 s releases it")
 def test_live_sender_with_a_late_clock_is_not_held(cluster: Cluster) -> None:
     assert is_live_sender_read_during_a_replay(cluster, clock_lag_s=60)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ingress lists the position from before the abort")
-@pytest.mark.parametrize("packet_count", [150, 200])
-def test_rerun_during_an_abort_of_an_earlier_generation(cluster: Cluster, tmp_path: Path, packet_count: int) -> None:
-    check_rerun_after_an_abort_of_an_earlier_generation(cluster, tmp_path, packet_count, is_sink_down=True)

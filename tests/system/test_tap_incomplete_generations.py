@@ -690,3 +690,8 @@ def check_rerun_after_an_abort_of_an_earlier_generation(
 @pytest.mark.parametrize("packet_count", [150, 200])
 def test_rerun_after_an_abort_of_an_earlier_generation(cluster: Cluster, tmp_path: Path, packet_count: int) -> None:
     check_rerun_after_an_abort_of_an_earlier_generation(cluster, tmp_path, packet_count, is_sink_down=False)
+
+
+@pytest.mark.parametrize("packet_count", [150, 200])
+def test_rerun_during_an_abort_of_an_earlier_generation(cluster: Cluster, tmp_path: Path, packet_count: int) -> None:
+    check_rerun_after_an_abort_of_an_earlier_generation(cluster, tmp_path, packet_count, is_sink_down=True)

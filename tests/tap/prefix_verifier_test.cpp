@@ -5,6 +5,7 @@
 #include "capture/chunk_cutter.h"
 #include "tap/capture_scanner.h"
 #include "traffic/traffic_generator.h"
+#include "transport/link.h"
 
 namespace eagerpipe {
 namespace {
@@ -40,12 +41,15 @@ struct Outcome {
   Verdict verdict = Verdict::kUndecided;
   PrefixVerifier::Match match;
   size_t read_bytes = 0;
+  bool depends_on_pending_abort = false;
 };
 
-Outcome verify(const std::vector<GenerationState>& generations, ByteView input, ByteView known_head = {}) {
-  PrefixVerifier verifier(generations, [&](uint32_t /*generation*/) {
+Outcome verify(const std::vector<GenerationState>& generations, ByteView input, ByteView known_head = {},
+               const std::vector<GenerationState>& pending_aborts = {}) {
+  const auto load_hints = [&](uint32_t /*generation*/) {
     return std::vector{GenerationHint{.head = {known_head.begin(), known_head.end()}}};
-  });
+  };
+  PrefixVerifier verifier(generations, load_hints, false, {}, pending_aborts);
   ChunkCutter cutter(3000);
   cutter.append(input);
   cutter.finish();
@@ -61,7 +65,7 @@ Outcome verify(const std::vector<GenerationState>& generations, ByteView input, 
         position = {position.index + 1, cut.offset + cut.bytes.size(),
                     extend_stream_checksum(position.checksum, cut.offset, cut.bytes), scanner.get_packet_count()};
     if (const Verdict verdict = verifier.add_fragment(chunk); verdict != Verdict::kUndecided) {
-      return {verdict, verifier.get_match(), position.offset};
+      return {verdict, verifier.get_match(), position.offset, verifier.depends_on_pending_abort(verdict)};
     }
   }
 }
@@ -136,6 +140,31 @@ TEST(PrefixVerifier, AbortedGenerationLacksOnlyWhatFollowsItsEnd) {
   const Outcome outcome = verify({generation}, input);
   EXPECT_EQ(outcome.verdict, Verdict::kSendRest);
   EXPECT_EQ(outcome.match.record_offset, end);
+}
+
+TEST(PrefixVerifier, OnlyInputThatWouldBeSkippedDependsOnAPendingAbort) {
+  const Bytes input = generate_capture(1);
+  const Bytes other_input = generate_capture(2);
+  const size_t start = find_record_end(input, 10'000);
+  const auto depends_on_abort = [&](ByteView rerun) {
+    return verify({make_generation(0, input, 0, start),
+                   {1, {.is_closed = true}, true},
+                   make_generation(2, other_input, 0, other_input.size())},
+                  rerun, {}, {make_generation(1, input, start, find_record_end(input, 30'000))})
+        .depends_on_pending_abort;
+  };
+  EXPECT_TRUE(depends_on_abort(input));
+  EXPECT_TRUE(depends_on_abort(ByteView(input).first(20'000)));
+  EXPECT_FALSE(depends_on_abort(ByteView(input).first(start)));
+  EXPECT_FALSE(depends_on_abort(other_input));
+  EXPECT_FALSE(depends_on_abort(generate_capture(3)));
+}
+
+TEST(PrefixVerifier, LongestGenerationListFitsIntoAReply) {
+  const StreamOpened opened{.generations = std::vector<GenerationState>(StreamOpened::kMaxGenerationCount),
+                            .input_mappings = std::vector<InputMapping>(StreamOpened::kMaxGenerationCount),
+                            .pending_aborts = std::vector<GenerationState>(StreamOpened::kMaxPendingAbortCount)};
+  EXPECT_LE(encode(opened).size(), kMaxControlMessageBytes);
 }
 
 // Version 0.1.0 sent a grown file whole, so each of its generations starts at offset 0.

@@ -51,6 +51,12 @@ class Generation(NamedTuple):
     position: Position
     has_lost_data: bool
     mapping: InputMapping = InputMapping()
+    # `position` is the accepted one, which the abort can still move back.
+    is_abort_pending: bool = False
+
+
+class PendingAbortError(Exception):
+    """The file starts like a generation whose abort waits for the sink, so the accepted prefix is not final."""
 
 
 class AcceptedPrefix(NamedTuple):
@@ -79,7 +85,7 @@ def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> Accep
     size = file.seek(0, os.SEEK_END)
     starts, prefix, is_shorter = {_Start()}, AcceptedPrefix(), False
     is_match_lost = False
-    for number, position, has_lost_data, mapping in generations:
+    for number, position, has_lost_data, mapping, is_abort_pending in generations:
         candidates = [
             (start, start.offset + max(0, position.byte_count - len(start.preamble)))
             for start in sorted(starts, reverse=True)
@@ -95,6 +101,8 @@ def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> Accep
                 if _compute_checksum(file, first, min(byte_count, HEAD_BYTES)) >> 32 == position.checksum >> 32
             ]
             has_equal_start = bool(ranges) or _has_equal_start(file, size, start, mapping)
+            if is_abort_pending and has_equal_start and position.byte_count > 0:
+                raise PendingAbortError
             is_shorter |= mapping.start_offset < size < end and has_equal_start
             checksums = {_compute_checksum(file, *bounds) for bounds in ranges if end <= size}
             ends_in_drop = position.checksum in map(_add_drop_to_checksum, checksums)

@@ -12,7 +12,15 @@ from typing import BinaryIO, Self
 from .cluster import MAP_POLL_INTERVAL_S, Cluster
 from .encoding import Error, Reader, pack, pack_string
 from .fork_locks import start_thread
-from .rerun import HEAD_BYTES, Generation, InputMapping, Position, describe_first_packet, find_accepted_prefix
+from .rerun import (
+    HEAD_BYTES,
+    Generation,
+    InputMapping,
+    PendingAbortError,
+    Position,
+    describe_first_packet,
+    find_accepted_prefix,
+)
 from .transport import DATA_TYPE, SILENCE_TIMEOUT_S, Address, Link, Service
 
 _OPEN_STREAM, _CHUNK_HEADER, _STREAM_OPENED, _CHUNKS_ACCEPTED, _BUSY, _STREAM_REFUSED = range(1, 7)
@@ -209,13 +217,16 @@ class Tap:
         self._link.open_channel()
         return self._link
 
-    def _open(self, link: Link) -> bool:
-        """Returns False after a busy reply."""
+    def _send_open(self, link: Link, is_query: bool = False) -> None:
         self._session += 1
         is_reconnect = self._is_opened and not self._is_superseded
         numbers = pack("IQI??B", self.generation, self._tap_id, self._session, is_reconnect, True, _CRC32_PAIR)
-        numbers += pack("??", False, self._is_stored_input)
+        numbers += pack("??", is_query, self._is_stored_input)
         link.send_item(_OPEN_STREAM, pack_string(self._cluster.tenant) + pack_string(self._name) + numbers)
+
+    def _open(self, link: Link) -> bool:
+        """Returns False after a busy reply."""
+        self._send_open(link)
         try:
             opened = _wait_for_reply(link)
         except _SupersededError:
@@ -242,6 +253,25 @@ class _FileTap(Tap):
 
     _is_stored_input = True
 
+    def wait_for_aborts(self) -> None:
+        """Leaves the name to other taps until no abort is pending, and then opens its latest generation."""
+
+        def check_aborts() -> None:
+            try:
+                self._send_open(link := self._connect(), is_query=True)
+                opened = _wait_for_reply(link)
+            finally:
+                self.disconnect()
+            if opened:
+                opened.read_numbers("IQQQ??")
+            if not opened or any(generation.is_abort_pending for generation in _read_generations(opened)[0]):
+                raise ConnectionError(f"stream {self._name!r}: the abort of a generation waits for the sink")
+
+        self.disconnect()
+        self.generation, self._is_opened = _LATEST_GENERATION, False
+        self._cluster.run_with_retries(check_aborts)
+        self._run(lambda link: True)
+
 
 def send_file(cluster: Cluster, name: str, file: BinaryIO, chunk_bytes: int = 1_000_000) -> int:
     """Sends the part of `file` that the generations of `name` lack. Returns the generation that has its end."""
@@ -249,7 +279,11 @@ def send_file(cluster: Cluster, name: str, file: BinaryIO, chunk_bytes: int = 1_
         while True:
             generations = {generation.number: generation for generation in tap._generations}
             generations.setdefault(tap.generation, Generation(tap.generation, tap.position, False))
-            prefix = find_accepted_prefix(file, list(generations.values()))
+            try:
+                prefix = find_accepted_prefix(file, list(generations.values()))
+            except PendingAbortError:
+                tap.wait_for_aborts()
+                continue
             is_whole = prefix.end == file.seek(0, os.SEEK_END)
             may_continue = not tap.position.is_closed and (is_whole or not prefix.needs_next_generation)
             if prefix.generation == tap.generation and may_continue:
@@ -281,11 +315,18 @@ def _run_keepalive(reference: "weakref.ref[Tap]") -> None:
         time.sleep(_KEEPALIVE_INTERVAL_S)
 
 
+def _read_generation(opened: Reader) -> Generation:
+    return Generation(opened.read_number("I"), Position(*opened.read_numbers("QQQ?")), *opened.read_numbers("?"))
+
+
+def _read_pending_aborts(opened: Reader) -> dict[int, Position]:
+    generations = [] if opened.is_at_end() else opened.read_list(partial(_read_generation, opened))
+    return {generation.number: generation.position for generation in generations}
+
+
 def _read_generations(opened: Reader) -> tuple[list[Generation], bool]:
     """Also returns whether ingress has listed their mappings."""
-    generations = opened.read_list(
-        lambda: Generation(opened.read_number("I"), Position(*opened.read_numbers("QQQ?")), *opened.read_numbers("?"))
-    )
+    generations = opened.read_list(partial(_read_generation, opened))
     for layout in "?I?":  # Version 0.2.0 ends within these fields.
         if not opened.is_at_end():
             opened.read_number(layout)
@@ -296,6 +337,10 @@ def _read_generations(opened: Reader) -> tuple[list[Generation], bool]:
     )
     for index, mapping in enumerate(mappings):
         generations[index] = generations[index]._replace(mapping=mapping)
+    pending_aborts = _read_pending_aborts(opened)
+    for index, generation in enumerate(generations):
+        if generation.number in pending_aborts:
+            generations[index] = generation._replace(position=pending_aborts[generation.number], is_abort_pending=True)
     return generations, bool(mappings)
 
 
