@@ -22,4 +22,4 @@ A shorter input was refused with 65, although none of it was delivered. Both lib
 and a directory or a killed pipe's successor can report a loss that does not happen ("is being aborted and may lose"). Neither case was run. A new tap with a cluster of 0.2.0 still has the bug.
 
 **Tests.** `test_rerun_during_an_abort_of_an_earlier_generation` was the expected failure. All of `test_tap_pending_abort.py` failed without the fix, except `test_live_taps_do_not_wait_for_a_pending_abort`, which guards against a stall.
-`PrefixVerifier.OnlyInputThatWouldBeSkippedDependsOnAPendingAbort` has the rule. The tester's script passes, and the 0.2.0 program's rerun delivers each packet once.
+`PrefixVerifier.OnlyInputThatWouldBeSkippedDependsOnAPendingAbort` has the rule. The tester's script passes, and a rerun by the 0.2.0 program or the C++ `send_file` delivers each packet once.
