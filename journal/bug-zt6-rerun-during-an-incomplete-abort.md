@@ -16,7 +16,11 @@ A shorter input was refused with 65, although none of it was delivered. Both lib
 
 **Rejected, without a build.** A busy reply during any generation's abort stalls a live tap that restarts or begins a generation. One for `is_stored_input` alone misses pipes, directories and 0.2.0. Listing only the known results repeats packets if the sink has more.
 
-**Cost.** One appended field, which older clients ignore. A rerun that waits can time out with 11. Input that repeats another generation and fills the spool waits too.
+**A stall that the first version exposed.** It also encoded the empty list, which added 4 bytes to every StreamOpened and so changed the simulator's schedules.
+`SinkPortOverloadTest.SurgeBeyondSinkPortsIsRefusedAndStallsNoOtherTenant/14`, which aborts nothing, then stalled the first tenant for 39 s instead of under 10; the other 39 seeds passed.
+Omitting the empty list restores the earlier schedules. It does not fix that stall, which matches the rare case of the known issue `SurgeBeyondVerySlowSinkPorts`.
+
+**Cost.** One appended field during a pending abort, which older clients ignore. A rerun that waits can time out with 11. Input that repeats another generation and fills the spool waits too.
 
 **Limits.** Ingress knows fewer results than the sink has if a progress message was lost, and after a change of its primary it knows only those of the checkpoint. During a pending abort, a tap of 0.2.0 then repeats the difference,
 and a directory or a killed pipe's successor can report a loss that does not happen ("is being aborted and may lose"). Neither case was run. A new tap with a cluster of 0.2.0 still has the bug.

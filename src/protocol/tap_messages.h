@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string>
+#include <type_traits>
 #include <vector>
 
 #include "eagerpipe/serialization.h"
@@ -162,7 +163,7 @@ struct StreamOpened {
   /// not understand InputMapping.
   std::vector<InputMapping> input_mappings;
   /// The accepted positions of the listed generations whose abort waits for the sink. `generations` has only the end of
-  /// their known results, and the final position is between the two. Version 0.2.0 sends no list.
+  /// their known results, and the final position is between the two. An empty list is omitted.
   std::vector<GenerationState> pending_aborts;
 
   template <class Archive>
@@ -173,7 +174,9 @@ struct StreamOpened {
     serialize_appended(archive, max_chunk_bytes);
     serialize_appended(archive, is_reserved);
     serialize_appended(archive, input_mappings);
-    serialize_appended(archive, pending_aborts);
+    if (std::is_same_v<Archive, ByteReader> || !pending_aborts.empty()) {
+      serialize_appended(archive, pending_aborts);
+    }
   }
 };
 
