@@ -157,8 +157,10 @@ class Cluster:
     def kill(self, *names: str, lose_disk: bool = False) -> None:
         nodes = [self.get_node(name) for name in names]
         self._plan_exits(nodes)
-        for node in nodes:
-            os.kill(node["pid"], signal.SIGKILL)
+        # Peers notice a kill at once, so a node that outlived another by 0.2 s could repair their partitions.
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            for node in nodes:
+                os.kill(node["pid"], signal_number)
         wait_until(lambda: not any(is_process_running(node["pid"]) for node in nodes), f"{names} have exited")
         for node in nodes if lose_disk else []:
             shutil.rmtree(node["data_directory"])

@@ -355,9 +355,6 @@ def test_reader_yields_served_partitions_and_then_reports_the_others(cluster):
     cluster.read_results(len(stream_names))
     holders = {name: set(list_holders(cluster, "sink", name)) for name in stream_names}
     failed_names = holders[stream_names[0]]
-    # A holder that outlives the other by 0.2 s would copy their partitions to the third node.
-    for name in failed_names:
-        cluster.send_signal(name, signal.SIGSTOP)
     cluster.kill(*failed_names, lose_disk=True)
     with pytest.raises(eagerpipe.Error, match="no progress for 2 s"):
         list(eagerpipe.read_results(eagerpipe.Cluster(cluster.directory, timeout_s=2)))
