@@ -66,6 +66,12 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
                           ByteView snapshot)
       : classifier_(classifier), pipeline_version_(pipeline_version) {
     read_snapshot(snapshot, kSnapshotVersion, [this](ByteReader& reader) { reader(match_counts_); });
+    // An entry does not name its rule. If no rule has its lifetime, the new one may be any, so no sweep may erase it
+    // before the longest has passed.
+    const std::set<uint32_t>& durations_s = classifier_.rules.get_suppression_durations();
+    match_counts_.convert_lifetimes([&durations_s](uint32_t lifetime_s) {
+      return durations_s.empty() || durations_s.contains(lifetime_s) ? lifetime_s : *durations_s.rbegin();
+    });
     JsonWriter& json = classifier_.json;
     json.clear();
     json.write_key("tenant").write_text(stream.tenant);
@@ -188,9 +194,13 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
 
   /// Returns the number of this match among those that share one alert.
   uint32_t count_match(const AlertRule& rule, const RuleInput& input, uint32_t now_s) {
-    return rule.suppress_s == 0
-               ? 1
-               : ++match_counts_.find_or_insert(hash_suppression_key(rule, input), now_s, rule.suppress_s).value;
+    if (rule.suppress_s == 0) {
+      return 1;
+    }
+    const uint64_t key = hash_suppression_key(rule, input);
+    // The entry may be from a pipeline version with another suppress_s.
+    match_counts_.set_lifetime(key, rule.suppress_s);
+    return ++match_counts_.find_or_insert(key, now_s, rule.suppress_s).value;
   }
 
   void write_plugin_event(const CustomEventRecord& event, std::string_view tail, StageOutput& output) {

@@ -345,8 +345,9 @@ RuleSet::RuleSet(const std::optional<std::string>& toml_text, SettingsRevision r
               signature_id);
       require(is_new, *rule, "signature_id {} is used twice", signature_id);
       for (const EventType event_type : parse_event_types(*rule->get("event"), revision)) {
-        alert_rules_[static_cast<size_t>(event_type)].push_back(
-            parse_alert_rule(*rule, signature_id, {event_type, true, revision, range}));
+        AlertRule alert_rule = parse_alert_rule(*rule, signature_id, {event_type, true, revision, range});
+        suppression_durations_s_.insert(alert_rule.suppress_s);
+        alert_rules_[static_cast<size_t>(event_type)].push_back(std::move(alert_rule));
       }
     }
   }

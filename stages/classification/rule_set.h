@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "stages/classification/rule_condition.h"
 
 namespace eagerpipe {
@@ -37,10 +39,14 @@ class RuleSet {
     return alert_rules_[static_cast<size_t>(event_type)];
   }
 
+  /// The suppress_s of every alert rule.
+  const std::set<uint32_t>& get_suppression_durations() const { return suppression_durations_s_; }
+
  private:
   /// The last one has no conditions.
   std::vector<LabelRule> label_rules_;
   std::array<std::vector<AlertRule>, kEventTypeNames.size()> alert_rules_;
+  std::set<uint32_t> suppression_durations_s_;
 };
 
 }  // namespace eagerpipe

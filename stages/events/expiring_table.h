@@ -45,6 +45,21 @@ class ExpiringTable {
     return entry;
   }
 
+  /// Does nothing unless `key` has an entry, live or not.
+  void set_lifetime(uint64_t key, uint32_t lifetime_s) {
+    if (const auto position = entries_.find(key); position != entries_.end()) {
+      position->second.lifetime_s = lifetime_s;
+    }
+  }
+
+  /// Replaces each entry's lifetime with `convert_lifetime(lifetime_s)`.
+  template <class Converter>
+  void convert_lifetimes(Converter&& convert_lifetime) {
+    for (auto& [key, entry] : entries_) {
+      entry.lifetime_s = convert_lifetime(entry.lifetime_s);
+    }
+  }
+
   /// Erases expired entries once in a while. If more than `max_size` remain, evicts the oldest down to three quarters
   /// of it, and returns their number.
   size_t enforce_limits(uint32_t now_s, size_t max_size) {

@@ -66,6 +66,10 @@ size_t get_subdomain_size(std::string_view name) {
   return name.size();
 }
 
+uint32_t get_period_lifetime(const HostSettings& settings) {
+  return std::max(settings.max_period_s + 1, kFlowDelayS);
+}
+
 }  // namespace
 
 void ConnectionPeriod::add_interval(uint32_t interval_ms) {
@@ -81,7 +85,7 @@ void HostTracker::add_flow_start(const FlowStartRecord& start, bool has_tunnel_e
   const uint32_t now_s = to_table_seconds(start.time_ns);
   const auto now_ms = static_cast<uint32_t>(start.time_ns / 1'000'000);
   auto& entry = periods_.find_or_insert(FlowKeys(start.identity, has_tunnel_entropy).get_service_key(), now_s,
-                                        std::max(settings_.max_period_s + 1, kFlowDelayS));
+                                        get_period_lifetime(settings_));
   ConnectionPeriod& period = entry.value;
   // The entry outlives a short max_period_s, so that its flows still find it when they end.
   if (std::abs(int64_t{now_s} - entry.start_s) > settings_.max_period_s) {
@@ -174,6 +178,9 @@ void HostTracker::load_state(ByteReader& reader, uint8_t version) {
   clients_.load_state(reader, version);
   probes_.load_state(reader, version);
   reader(periods_, domains_);
+  // The snapshot may be from a pipeline version with other settings.
+  periods_.convert_lifetimes([this](uint32_t /*lifetime_s*/) { return get_period_lifetime(settings_); });
+  domains_.convert_lifetimes([this](uint32_t /*lifetime_s*/) { return settings_.window_s; });
 }
 
 }  // namespace eagerpipe

@@ -11,6 +11,12 @@ namespace {
 /// Bounds the number of snapshots of a long script.
 constexpr size_t kMaxChunkCount = 64;
 
+std::array<std::unique_ptr<Stage>, 3> create_stages(const AnalysisSettings& settings) {
+  return {create_decode_stage(settings.decode.dump()),
+          create_feature_extraction_stage(settings.feature_extraction.dump()),
+          create_classification_stage(settings.classification.dump())};
+}
+
 }  // namespace
 
 FlowIdentity make_identity(uint8_t protocol, uint16_t server_port, const std::string& client, const std::string& server,
@@ -81,10 +87,7 @@ std::vector<testing::TestChunk> RecordScript::make_chunks(size_t max_chunk_count
   return chunks;
 }
 
-AnalysisPipeline::AnalysisPipeline(const AnalysisSettings& settings)
-    : stages_{create_decode_stage(settings.decode.dump()),
-              create_feature_extraction_stage(settings.feature_extraction.dump()),
-              create_classification_stage(settings.classification.dump())} {}
+AnalysisPipeline::AnalysisPipeline(const AnalysisSettings& settings) : stages_(create_stages(settings)) {}
 
 Events AnalysisPipeline::run(const RecordScript& script) {
   Events events = run_chunks(script.make_chunks());
@@ -99,6 +102,25 @@ Events AnalysisPipeline::run_chunks(std::vector<testing::TestChunk> chunks) {
   for (const std::unique_ptr<Stage>& stage : stages_) {
     chunks = testing::check_stage(*stage, chunks);
   }
+  return parse_events(chunks);
+}
+
+Events run_with_settings_change(const RecordScript& script, size_t switch_index, const AnalysisSettings& old_settings,
+                                const AnalysisSettings& new_settings) {
+  std::vector<testing::TestChunk> chunks = script.make_chunks(script.get_records().size());
+  std::array<Bytes, 3> snapshots;
+  const auto run_chunks = [&snapshots](const AnalysisSettings& settings, std::span<testing::TestChunk> range) {
+    const auto stages = create_stages(settings);
+    for (size_t index = 0; index < stages.size(); ++index) {
+      testing::StageDriver driver(*stages.at(index), {}, snapshots.at(index));
+      for (testing::TestChunk& chunk : range) {
+        chunk = driver.run_chunk(chunk);
+      }
+      snapshots.at(index) = driver.take_snapshot();
+    }
+  };
+  run_chunks(old_settings, std::span(chunks).first(switch_index));
+  run_chunks(new_settings, std::span(chunks).subspan(switch_index));
   return parse_events(chunks);
 }
 

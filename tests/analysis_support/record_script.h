@@ -68,6 +68,10 @@ class AnalysisPipeline {
   std::array<std::unique_ptr<Stage>, 3> stages_;
 };
 
+/// Runs `script` with `old_settings` up to the record `switch_index`, and from snapshots with `new_settings` after it.
+Events run_with_settings_change(const RecordScript& script, size_t switch_index, const AnalysisSettings& old_settings,
+                                const AnalysisSettings& new_settings);
+
 Events parse_events(const std::vector<testing::TestChunk>& results);
 
 /// Removes what depends on where chunks were cut.

@@ -119,6 +119,52 @@ TEST(Rules, KeepTheirSuppressionWhenOtherRulesChange) {
                                ::testing::Not(::testing::HasSubstr(R"("signature_id":1,)"))));
 }
 
+/// Returns the seconds of the matches that raise an alert. suppress_s changes after a first match at second 0. A flow
+/// that does not match ends every second, so that the table is swept.
+std::vector<int> list_alert_times(int old_suppress_s, int new_suppress_s, const std::vector<int>& match_times_s) {
+  const auto make_analysis_settings = [](int suppress_s) {
+    return AnalysisSettings{.classification = make_settings(
+                                kAlertHead + "when.dest_port = 80\nsuppress_s = " + std::to_string(suppress_s))};
+  };
+  RecordScript script;
+  const auto add_match = [&script](int time_s) {
+    script.end_flow(script.start_flow(make_identity(kTcp, 80, "10.0.0.1", "198.51.100.1", 10000 + time_s)));
+  };
+  add_match(0);
+  const size_t switch_index = script.get_records().size();
+  int now_s = 0;
+  for (const int time_s : match_times_s) {
+    for (; now_s < time_s; ++now_s) {
+      script.advance_time(1);
+      script.end_flow(script.start_flow(make_identity(kTcp, 81)));
+    }
+    add_match(time_s);
+  }
+  const Events events = run_with_settings_change(script, switch_index, make_analysis_settings(old_suppress_s),
+                                                 make_analysis_settings(new_suppress_s));
+  std::vector<int> times_s;
+  for (const nlohmann::json& port : collect_values(events, "alert", "/src_port")) {
+    times_s.push_back(port.get<int>() - 10000);
+  }
+  return times_s;
+}
+
+TEST(Rules, ApplyALoweredSuppressionToEarlierAlerts) {
+  EXPECT_THAT(list_alert_times(86400, 10, {9, 10, 19, 20}), ::testing::ElementsAre(0, 10, 20));
+  EXPECT_THAT(list_alert_times(500, 10, {9, 10, 19, 20}), ::testing::ElementsAre(0, 10, 20));
+}
+
+TEST(Rules, ApplyARaisedSuppressionToEarlierAlerts) {
+  EXPECT_THAT(list_alert_times(600, 1000, {599, 999, 1000}), ::testing::ElementsAre(0, 1000));
+  EXPECT_THAT(list_alert_times(500, 1000, {999, 1000}), ::testing::ElementsAre(0, 1000));
+}
+
+// Default alerts have suppress_s = 600 too. The test above is the control.
+TEST(KnownIssue, SuppressionThatIsRaisedFromASharedValueOutlastsASweep) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_alert_times(600, 1000, {999, 1000}), ::testing::ElementsAre(0, 1000)),
+                          "{ 0, 999 }");
+}
+
 TEST(Rules, AcceptAByteOrderMarkAndCrlf) {
   RecordScript script;
   script.end_flow(script.start_flow(make_identity(kTcp, 80)));

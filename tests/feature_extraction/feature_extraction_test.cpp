@@ -159,6 +159,34 @@ TEST(Features, KeepAShortPeriodUntilItsFlowTimesOut) {
   EXPECT_EQ(get_last_features(events)["repeat_count"], 2);
 }
 
+TEST(Features, ApplyARaisedMaxPeriodToEarlierConnections) {
+  RecordScript script;
+  add_flow(script, make_identity(kTcp, 443));
+  const size_t switch_index = script.get_records().size();
+  script.advance_time(2000);
+  add_flow(script, make_identity(kTcp, 443));
+  const Events events =
+      run_with_settings_change(script, switch_index, {}, {.feature_extraction = {{"max_period_s", 3600}}});
+  EXPECT_EQ(get_last_features(events)["repeat_count"], 1);
+}
+
+TEST(Features, ApplyAChangedWindowToEarlierSubdomains) {
+  RecordScript script;
+  const uint32_t flow = script.start_flow(make_identity(kUdp, 53));
+  script.add_payload(flow, kToServer, make_dns_query(std::string(30, 'x') + ".example.com"));
+  const size_t switch_index = script.get_records().size();
+  script.advance_time(100);
+  script.add_payload(flow, kToServer, make_dns_query(std::string(30, 'y') + ".example.com"));
+  const auto list_counts = [&](int old_window_s, int new_window_s) {
+    const Events events =
+        run_with_settings_change(script, switch_index, {.feature_extraction = {{"window_s", old_window_s}}},
+                                 {.feature_extraction = {{"window_s", new_window_s}}});
+    return collect_values(events, "dns", "/dns/long_subdomain_count");
+  };
+  EXPECT_EQ(list_counts(300, 60), "[1, 1]"_json);
+  EXPECT_EQ(list_counts(60, 300), "[1, 2]"_json);
+}
+
 TEST(Features, TakeNoTcpPeerOrSenderForABroadcastAddress) {
   RecordScript script;
   script.end_flow(start_probe(script, make_identity(kTcp, 1, "10.0.0.1", "10.1.0.255")));
