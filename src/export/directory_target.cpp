@@ -2,6 +2,7 @@
 // commits it. A complete batch is then renamed into view. After a crash, the next process completes the open ones.
 #include <cerrno>
 #include <cstdio>
+#include <exception>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -242,9 +243,18 @@ class DirectoryTarget final : public ExportTarget {
   void commit_batch(const std::optional<OutputFile>& file, const ProgressMap& changes, BatchEnd end) {
     const std::scoped_lock lock(mutex_);
     // After a failure, the stored state may name a batch that is not yet published, so it must not be replaced.
-    if (std::exchange(has_failed_, true)) {
-      throw Error(ExitCode::kFailure, "an earlier batch has failed");
+    if (failure_) {
+      std::rethrow_exception(failure_);
     }
+    try {
+      store_batch(file, changes, end);
+    } catch (...) {
+      failure_ = std::current_exception();
+      throw;
+    }
+  }
+
+  void store_batch(const std::optional<OutputFile>& file, const ProgressMap& changes, BatchEnd end) {
     for (const auto& [partition, progress] : changes) {
       state_.cursors[partition] = progress.index;
       state_.stream_positions[partition] = progress.streams;
@@ -257,7 +267,6 @@ class DirectoryTarget final : public ExportTarget {
       state_.open_batches[file->get_path().filename()] = file->get_size();
     }
     file&& end == BatchEnd::kComplete ? complete_batch(file->get_path().filename()) : store_state();
-    has_failed_ = false;
   }
 
   void complete_batch(const std::string& name) {
@@ -308,7 +317,8 @@ class DirectoryTarget final : public ExportTarget {
   State state_;
   /// The encoding of what load_state must return.
   Bytes stored_state_;
-  bool has_failed_ = false;
+  /// Of the first commit that has failed. Any job may be the one whose exception is reported.
+  std::exception_ptr failure_;
 };
 
 }  // namespace

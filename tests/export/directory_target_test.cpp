@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -146,6 +147,20 @@ TEST_F(DirectoryTargetTest, PublishesCommittedBatchAfterFailure) {
   fs::remove(first_file);
   EXPECT_EQ(open_target()->get_initial_state().partitions.size(), 1);
   EXPECT_EQ(read_file(first_file), "a\n");
+}
+
+TEST_F(DirectoryTargetTest, EveryCommitAfterAFailureReportsItsCause) {
+  const auto target = open_target();
+  write_private_file(first_file, "another program's file");
+  for (const PartitionId partition : {0, 1}) {
+    const auto writer = target->create_writer({});
+    writer->append({}, to_bytes("a\n"));
+    EXPECT_THAT(
+        [&] {
+          writer->commit({{partition, {7}}}, BatchEnd::kComplete);
+        },
+        testing::ThrowsMessage<Error>(testing::HasSubstr("000001.jsonl exists and is not from this export")));
+  }
 }
 
 TEST_F(DirectoryTargetTest, BatchWithBothNamesAfterAPowerLossIsPublishedOnce) {
