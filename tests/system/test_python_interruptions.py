@@ -1,4 +1,4 @@
-"""An exception of a signal handler can end `Tap.send_chunk` at any line."""
+"""An exception of a signal handler can end `Tap.send_chunk` at any line, and an outage can end any call."""
 
 import itertools
 import linecache
@@ -89,6 +89,33 @@ def test_repeated_last_chunk_is_stored_once(cluster, tap):
             break
         send_chunk()
     assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
+
+
+def fail_next_generation(tap, monkeypatch):
+    def raise_error(_attempt):
+        raise eagerpipe.Error("the cluster is unreachable")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(tap._cluster, "run_with_retries", raise_error)
+        with pytest.raises(eagerpipe.Error, match="unreachable"):
+            tap.open_next_generation()
+
+
+def test_failed_open_of_the_next_generation_can_be_repeated(cluster, tap, monkeypatch):
+    tap.send_chunk(build_record("first"), is_last=True)
+    expected_generation = tap.generation + 1
+    for _ in range(2):
+        fail_next_generation(tap, monkeypatch)
+    tap.open_next_generation()
+    assert tap.generation == expected_generation
+    tap.send_chunk(PCAP_HEADER + build_record("second"), is_last=True)
+    check_delivery(cluster, ["first", "second"])
+
+
+def test_chunk_after_a_failed_open_of_the_next_generation_is_refused(tap, monkeypatch):
+    fail_next_generation(tap, monkeypatch)
+    with pytest.raises(eagerpipe.Error, match="repeat open_next_generation"):
+        tap.send_chunk(PCAP_HEADER)
 
 
 @pytest.mark.parametrize("link_state", ["open", "timing_out"])

@@ -92,12 +92,15 @@ class Tap:
 
     def _request_next_generation(self) -> None:
         self.disconnect()
-        self.generation += 1
+        if self._is_opened:  # Otherwise an earlier request for `generation` has failed.
+            self.generation += 1
         self._is_opened = self._is_superseded = False
         self._run(lambda link: True)
 
     def send_chunk(self, data: bytes, is_last: bool = False) -> None:
         """Returns once the chunk is accepted. After a call that has raised an exception, an equal chunk repeats it."""
+        if not self._is_opened:
+            raise Error(f"generation {self.generation} of {self._name!r} is not open; repeat open_next_generation")
         start = self._find_chunk_start(data, is_last)
         end = start.advance(data, is_last)
         header = pack("QQIIq??Q", start.next_sequence, start.byte_count, len(data), 0, 0, is_last, False, end.checksum)
