@@ -84,6 +84,11 @@ TEST_P(ClientPartitionKnownIssue, HolderThatOnlyClientsCannotReachIsReplaced) {
 INSTANTIATE_TEST_SUITE_P(Holders, ClientPartitionTest, testing::Values("ingress-0", "sink-0"));
 INSTANTIATE_TEST_SUITE_P(Holders, ClientPartitionKnownIssue, testing::Values("ingress-0", "sink-0"));
 
+/// Whether the leader's status has nothing that `eagerpipe status` reports as a problem.
+bool is_status_healthy(const nlohmann::json& status) {
+  return status.at("impaired_nodes").empty() && status.at("problems").empty();
+}
+
 /// The parameter is the role that gets a fourth node.
 class AddedHolderTest : public ScriptedClusterTest, public testing::WithParamInterface<std::string> {
  protected:
@@ -109,7 +114,7 @@ class AddedHolderTest : public ScriptedClusterTest, public testing::WithParamInt
   [[nodiscard]] testing::AssertionResult wait_for_status(bool is_healthy) {
     for (const TimePoint deadline = simulation_.get_time() + 30s; simulation_.get_time() < deadline;) {
       const nlohmann::json status = execute_request("status").body;
-      if ((status.at("impaired_nodes").empty() && status.at("problems").empty()) == is_healthy) {
+      if (is_status_healthy(status) == is_healthy) {
         return testing::AssertionSuccess() << status;
       }
       simulation_.run_for(100ms);
@@ -147,6 +152,109 @@ TEST_P(AddedHolderKnownIssue, HolderThatNoPeerCanConnectToIsNeverReportedAsHealt
 
 INSTANTIATE_TEST_SUITE_P(Roles, AddedHolderTest, testing::Values("ingress", "sink"));
 INSTANTIATE_TEST_SUITE_P(Roles, AddedHolderKnownIssue, testing::Values("ingress", "sink"));
+
+/// The parameter is the role whose node 1 restarts under load.
+class RestartedHolderTest : public ScriptedClusterTest, public testing::WithParamInterface<std::string> {
+ protected:
+  /// Without `is_reachable`, the node no longer listens on its advertised TCP port. Its own connections work.
+  void restart_holder(bool is_reachable) {
+    schedule_.partition_count = 32;
+    for (int index = 0; index < 12; ++index) {
+      add_stream(140, 10'000, 250ms, index * 20ms);
+    }
+    std::vector<NodeConfig> configs;
+    std::vector<NodeEnvironment> environments;
+    start_cluster([&](NodeConfig& config) { configs.push_back(config); },
+                  [&](NodeEnvironment& environment) { environments.push_back(environment); });
+    cluster_->start_load();
+    simulation_.run_for(3s);
+    SimulatedNode& node = cluster_->get_node(GetParam() + "-1");
+    execute_request("drain_node", {{"name", node.get_name()}});
+    simulation_.run_for(3s);
+    node.stop(false);
+    simulation_.run_for(1s);
+    const size_t index = std::ranges::find(configs, node.get_name(), &NodeConfig::name) - configs.begin();
+    configs[index].bind_addresses[0].tcp_port += is_reachable ? 0 : 100;
+    // A SimulatedNode keeps its configuration, so another one takes its name and disk.
+    SimulatedNode& successor =
+        cluster_->get_nodes().emplace_back(simulation_, cluster_->get_store(), configs[index], environments[index]);
+    successor.get_disk() = node.get_disk();
+    successor.start();
+    simulation_.run_for(25s);
+  }
+
+  [[nodiscard]] testing::AssertionResult survives_next_failure() {
+    cluster_->get_node(GetParam() + "-2").stop(false);
+    return wait_for_all_results(15s);
+  }
+};
+
+TEST_P(RestartedHolderTest, ReachableHolderCoversTheNextFailure) {
+  restart_holder(true);
+  EXPECT_TRUE(is_status_healthy(execute_request("status").body));
+  EXPECT_TRUE(survives_next_failure());
+}
+
+using RestartedHolderKnownIssue = RestartedHolderTest;
+
+TEST_P(RestartedHolderKnownIssue, UnreachableHolderIsReportedBeforeTheNextFailure) {
+  restart_holder(false);
+  const nlohmann::json status = execute_request("status").body;
+  EXPECT_FALSE(survives_next_failure());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_status_healthy(status)), "is_status_healthy");
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, RestartedHolderTest, testing::Values("ingress", "sink"));
+INSTANTIATE_TEST_SUITE_P(Roles, RestartedHolderKnownIssue, testing::Values("ingress", "sink"));
+
+/// The parameter is a role, whose node 2 fails after outages of the path between its nodes 0 and 1.
+class RepairedPathTest : public ScriptedClusterTest, public testing::WithParamInterface<std::string> {
+ protected:
+  void fail_node_after_outages(int outage_count) {
+    schedule_.partition_count = 64;
+    for (int index = 0; index < 12; ++index) {
+      add_stream(240, 1000, 250ms, index * 20ms);
+    }
+    start_cluster();
+    cluster_->start_load();
+    for (int index = 0; index < outage_count; ++index) {
+      ASSERT_NO_FATAL_FAILURE(wait_for_slow_pair_count(0));
+      simulation_.run_for(2s);
+      simulation_.get_fabric().set_partitioned(GetParam() + "-0", GetParam() + "-1", true);
+      ASSERT_NO_FATAL_FAILURE(wait_for_slow_pair_count(1));
+      simulation_.run_for(2s);
+      simulation_.get_fabric().heal();
+    }
+    simulation_.run_for(2s);
+    ASSERT_TRUE(is_status_healthy(execute_request("status").body));
+    ASSERT_TRUE(cluster_->is_fully_replicated(GetParam()));
+    cluster_->get_node(GetParam() + "-2").stop(false);
+    ASSERT_TRUE(wait_for_all_results(120s));
+  }
+
+  void wait_for_slow_pair_count(size_t count) {
+    const TimePoint deadline = simulation_.get_time() + 30s;
+    while (execute_request("status").body["slow_pairs"].size() != count) {
+      ASSERT_LT(simulation_.get_time(), deadline);
+      simulation_.run_for(100ms);
+    }
+  }
+};
+
+TEST_P(RepairedPathTest, FailureWithoutAnOutageKeepsTheStallLimit) {
+  ASSERT_NO_FATAL_FAILURE(fail_node_after_outages(0));
+  EXPECT_LE(history_->get_max_stall(), 10s);
+}
+
+using RepairedPathKnownIssue = RepairedPathTest;
+
+TEST_P(RepairedPathKnownIssue, FailureAfterTwoOutagesOfAPathKeepsTheStallLimit) {
+  ASSERT_NO_FATAL_FAILURE(fail_node_after_outages(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(history_->get_max_stall(), 10s), "get_max_stall");
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, RepairedPathTest, testing::Values("ingress", "sink"));
+INSTANTIATE_TEST_SUITE_P(Roles, RepairedPathKnownIssue, testing::Values("ingress", "sink"));
 
 using StagePartitionTest = RolePartitionTest;
 
