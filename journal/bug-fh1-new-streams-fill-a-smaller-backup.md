@@ -1,4 +1,4 @@
-# FH1: records of new streams fill a smaller backup's release reserve (open)
+# FH1: records of new streams fill a smaller backup's release reserve
 
 **Found by** a model tester.
 
@@ -9,6 +9,7 @@ That repeated in 3 of 3 runs, and 0.2.0 has it too. Equal logs, logs of 16, 8 an
 **Cause (from the code).** `LogAdmission::check_new_stream` compares only the primary's own usage with its limit, while the checks of chunks use the partition's fullest holder. The new record is appended as a release entry.
 So a primary with free space fills its backup up to `SpaceLimit::kRelease` with entries that free nothing, and then no checkpoint, last chunk or tombstone fits.
 
-**No fix was tried.** A plausible one: `check_new_stream` uses `ReplicatedLog::get_usage(partition)`. That refuses new streams beside every full backup, also during a failover, and such a change of admission was too risky directly before the release.
+**Fix.** A new stream is also refused while any holder of its partition is above 115% of its capacity, or 126% for a small tenant. The lower limit for a tenant with a backlog stays the primary's alone, so nothing changes beside a backup that is merely full.
+The original script passes, with the small logs at 111 and 115%.
 
-**Test.** `NewStreamsLeaveAnotherTenantSpaceInASmallerBackup` is expected to fail. It does not cover the consumer's return. Its control is `NewStreamsLeaveAnotherTenantSpaceInEqualLogs`.
+**Test.** `NewStreamsLeaveAnotherTenantSpaceInASmallerBackup` fails without the fix. It does not cover the consumer's return. Its control is `NewStreamsLeaveAnotherTenantSpaceInEqualLogs`.

@@ -1,4 +1,4 @@
-# FO7: a restarted holder that no peer can connect to stays unreported (open)
+# FO7: a restarted holder that no peer can connect to stays unreported
 
 **Found by** a model tester.
 
@@ -10,7 +10,6 @@ did not name the unreachable node. That breaks P3, and repeated in 4 of 4 runs. 
 `kStalled` before the node is impaired. `status` ignores slow pairs, even if a node has no usable peer, and `Layout::choose_backup` finds no backup. In the simulator, 3 and 32 partitions gave this
 outcome, and 6 and 12 that of FO3, whether connections were dropped or refused.
 
-**No fix was tried.** A change of the control plane was too risky directly before the release. A plausible one: the inbound probe of FO3, and a problem in `Controller::list_problems` for
-each node whose pairs with all other healthy nodes of its role are stalled.
+**Fix.** `status` names an eligible node whose pairs with all other eligible nodes of its role are stalled. The probes are unchanged, so FO3 stays open. After the repair, the report lasts until one of those pairs is probed again.
 
-**Test.** `UnreachableHolderIsReportedBeforeTheNextFailure` is expected to fail for both roles. Its control is `ReachableHolderCoversTheNextFailure`.
+**Test.** `UnreachableHolderIsReportedBeforeTheNextFailure` fails without the fix, for both roles. Its control is `ReachableHolderCoversTheNextFailure`.

@@ -1,4 +1,4 @@
-# FO8: a repaired pair stays excluded although it is the only one (open)
+# FO8: a repaired pair stays excluded although it is the only one
 
 **Found by** a model tester.
 
@@ -8,7 +8,7 @@ after three outages for 38 s. That breaks P3, and repeated in 5 of 5 runs. Witho
 **Cause.** `PairHealth::finish_examination` marks the pair `kStalled`, with an exclusion that doubles up to `max_holder_exclusion`, 160 s. `review_pairs` does not probe it earlier, whatever else has failed,
 and `Layout::choose_backup` never uses such a pair. `HolderHealth::review_probes` ends a node's wait when it is needed; pairs lack that.
 
-**No fix was tried.** A change of the control plane was too risky directly before the release. A plausible one: `review_pairs` probes a stalled pair at once, and then periodically, while a partition has no other possible backup.
+**Fix.** A pair's exclusion ends when its two nodes are the only eligible ones of their role. It is then probed at once, and every 5 s.
 
-**Test.** `FailureAfterTwoOutagesOfAPathKeepsTheStallLimit` is expected to fail for both roles, with a stall of 16 s, and checks that every result arrives. Its control is `FailureWithoutAnOutageKeepsTheStallLimit`.
+**Test.** `FailureAfterTwoOutagesOfAPathKeepsTheStallLimit` fails without the fix for both roles, with a stall of 16 s. Its control is `FailureWithoutAnOutageKeepsTheStallLimit`.
 Each outage lasts 2 s beyond its detection: with a repair directly after it, 5 of 20 simulations had no long stall.

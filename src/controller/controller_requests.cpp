@@ -292,6 +292,14 @@ std::vector<std::string> Controller::list_problems() const {
   if (phase_ == Phase::kLeading) {
     std::ranges::move(membership_.list_problems(draft_), std::back_inserter(problems));
     std::ranges::move(link_faults_.list_problems(draft_), std::back_inserter(problems));
+    for (const LogRole& role : roles_) {
+      for (const NodeId node : role.health.get_isolated_nodes()) {
+        problems.push_back(fmt::format(
+            "node {} can hold no partition, because replication with each other node of its role has stalled; "
+            "check its network.advertise and its firewall",
+            draft_.nodes[node].name));
+      }
+    }
   }
   return problems;
 }

@@ -25,6 +25,27 @@ int count_expendable_nodes(const RoleView& view) {
   return healthy_count - std::max(2, (running_count + 1) / 2);
 }
 
+std::vector<NodeId> list_isolated_nodes(const RoleView& view) {
+  std::map<NodeId, size_t> stalled_counts;
+  for (const auto& [pair, state] : view.slow_pairs) {
+    if (state == PairState::kStalled && view.is_eligible(pair.first) && view.is_eligible(pair.second)) {
+      ++stalled_counts[pair.first];
+      ++stalled_counts[pair.second];
+    }
+  }
+  size_t eligible_count = 0;
+  for (size_t node = 0; node < view.nodes.size(); ++node) {
+    eligible_count += view.is_eligible(node) ? 1 : 0;
+  }
+  std::vector<NodeId> nodes;
+  for (const auto& [node, stalled_count] : stalled_counts) {
+    if (stalled_count + 1 == eligible_count) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
 double compute_mean(const std::vector<double>& values) {
   return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
 }
@@ -133,6 +154,7 @@ bool HolderHealth::update(RoleView& view, const std::vector<PartitionInfo>& part
   }
   publish(view);
   normalize_weights(view);
+  isolated_nodes_ = list_isolated_nodes(view);
   const auto previous_pairs = std::exchange(slow_pairs_, view.slow_pairs);
   return has_new_impairment_ || !std::ranges::includes(previous_pairs, slow_pairs_);
 }

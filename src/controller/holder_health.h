@@ -22,6 +22,8 @@ class HolderHealth {
   /// One per shard; empty if all are 1.
   std::span<const double> get_weights(NodeId node) const;
   const std::map<NodePair, PairState>& get_slow_pairs() const { return slow_pairs_; }
+  /// The eligible nodes whose pairs with all other eligible nodes are stalled.
+  const std::vector<NodeId>& get_isolated_nodes() const { return isolated_nodes_; }
 
   /// The state that the next leader continues with. It changes only at events, not with time alone.
   template <class Archive>
@@ -90,6 +92,7 @@ class HolderHealth {
   std::map<NodeId, Record> records_;
   PairHealth pair_health_;
   std::map<NodePair, PairState> slow_pairs_;
+  std::vector<NodeId> isolated_nodes_;
   std::map<ShardId, SlowShard> slow_shards_;
   /// A decaying maximum. In an overload the delays fluctuate widely, and each shard would be an outlier in turn.
   Duration usual_delay_{};

@@ -160,6 +160,10 @@ void PairHealth::review_pairs(RoleView& view, const RoleDelays& delays, Duration
     if (pair.state == PairState::kHealthy) {
       continue;
     }
+    // The role stalls without its last pair, so that one must not wait out its exclusion.
+    const bool is_last_pair = view.is_eligible(nodes.first) && view.is_eligible(nodes.second) &&
+                              list_third_nodes(view, {pair.primary, {pair.follower, 0}}).empty();
+    pair.exclusion.end_time = is_last_pair ? std::min(pair.exclusion.end_time, now) : pair.exclusion.end_time;
     if (pair.exclusion.is_probe_due(now)) {
       pair.exclusion.record_probe(now);
       pair.probe = start_probe(pair.primary, request);

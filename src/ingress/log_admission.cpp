@@ -86,7 +86,8 @@ void update_oldest_waiter(IngressStream& stream, bool is_waiting, TimePoint now)
 
 }  // namespace
 
-std::string_view LogAdmission::check_new_stream(const std::string& tenant, uint64_t tenant_backlog_bytes) const {
+std::string_view LogAdmission::check_new_stream(const std::string& tenant, PartitionId partition,
+                                                uint64_t tenant_backlog_bytes) const {
   if (const std::string_view reason = check_blocked_tenant(tenant, true); !reason.empty()) {
     return reason;
   }
@@ -97,7 +98,9 @@ std::string_view LogAdmission::check_new_stream(const std::string& tenant, uint6
   } else if (usage == tenants_.end() || is_negligible(usage->second->retained_bytes)) {
     max_percent = kMaxSmallTenantUsePercent;
   }
-  if (get_own_usage(log_).exceeds_percent(max_percent)) {
+  // A stream's record frees nothing, so it must leave each backup the reserve for entries that do.
+  if (get_own_usage(log_).exceeds_percent(max_percent) ||
+      log_.get_usage(partition).exceeds_percent(std::max(max_percent, kMaxNewStreamUsePercent))) {
     return kLogFullReason;
   }
   if (selector_.is_pipeline_full()) {

@@ -25,7 +25,8 @@ class LogAdmission {
       : context_(context), log_(log), selector_(selector), tenants_(tenants), limits_backlog_(limits_backlog) {}
 
   // These return the reason for a busy reply, or nothing.
-  std::string_view check_new_stream(const std::string& tenant, uint64_t tenant_backlog_bytes) const;
+  std::string_view check_new_stream(const std::string& tenant, PartitionId partition,
+                                    uint64_t tenant_backlog_bytes) const;
   std::string_view check_chunk(IngressStream& stream, const ChunkInfo& chunk);
 
   /// The space that a chunk of `stream` takes after check_chunk has admitted it.

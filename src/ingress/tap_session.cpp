@@ -199,8 +199,8 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
   if (!ingress_.has_tombstone_space(request.tenant)) {
     return request.is_stored_input ? reject_invalid(std::string(kTombstonesReason)) : reply_busy(0, kTombstonesReason);
   }
-  std::string_view reason =
-      ingress_.get_log_admission().check_new_stream(request.tenant, ingress_.get_backlog_bytes(request.tenant));
+  std::string_view reason = ingress_.get_log_admission().check_new_stream(request.tenant, partition,
+                                                                          ingress_.get_backlog_bytes(request.tenant));
   const Duration wait_time = ingress_.get_context().loop.get_time() - creation_time_;
   reason = reason.empty() ? ingress_.get_admission().check_new_stream(request.tenant, wait_time) : reason;
   if (!reason.empty()) {

@@ -195,17 +195,15 @@ TEST_P(RestartedHolderTest, ReachableHolderCoversTheNextFailure) {
   EXPECT_TRUE(survives_next_failure());
 }
 
-using RestartedHolderKnownIssue = RestartedHolderTest;
-
-TEST_P(RestartedHolderKnownIssue, UnreachableHolderIsReportedBeforeTheNextFailure) {
+TEST_P(RestartedHolderTest, UnreachableHolderIsReportedBeforeTheNextFailure) {
   restart_holder(false);
   const nlohmann::json status = execute_request("status").body;
-  EXPECT_FALSE(survives_next_failure());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_status_healthy(status)), "is_status_healthy");
+  EXPECT_FALSE(is_status_healthy(status));
+  EXPECT_NE(status.at("problems").dump().find("node " + GetParam() + "-1 can hold no partition"), std::string::npos)
+      << status;
 }
 
 INSTANTIATE_TEST_SUITE_P(Roles, RestartedHolderTest, testing::Values("ingress", "sink"));
-INSTANTIATE_TEST_SUITE_P(Roles, RestartedHolderKnownIssue, testing::Values("ingress", "sink"));
 
 /// The parameter is a role, whose node 2 fails after outages of the path between its nodes 0 and 1.
 class RepairedPathTest : public ScriptedClusterTest, public testing::WithParamInterface<std::string> {
@@ -246,15 +244,12 @@ TEST_P(RepairedPathTest, FailureWithoutAnOutageKeepsTheStallLimit) {
   EXPECT_LE(history_->get_max_stall(), 10s);
 }
 
-using RepairedPathKnownIssue = RepairedPathTest;
-
-TEST_P(RepairedPathKnownIssue, FailureAfterTwoOutagesOfAPathKeepsTheStallLimit) {
+TEST_P(RepairedPathTest, FailureAfterTwoOutagesOfAPathKeepsTheStallLimit) {
   ASSERT_NO_FATAL_FAILURE(fail_node_after_outages(2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(history_->get_max_stall(), 10s), "get_max_stall");
+  EXPECT_LE(history_->get_max_stall(), 10s);
 }
 
 INSTANTIATE_TEST_SUITE_P(Roles, RepairedPathTest, testing::Values("ingress", "sink"));
-INSTANTIATE_TEST_SUITE_P(Roles, RepairedPathKnownIssue, testing::Values("ingress", "sink"));
 
 using StagePartitionTest = RolePartitionTest;
 
