@@ -6,7 +6,7 @@
 
 **Cause.** From its first spooled packet on, the last packet read decided whether it was live. The tap's own wait had made that packet old, and a held connection reads no newer one.
 
-**Fix.** A connection stays live once one of its packets was current when it was read.
+**Fix.** A connection stays live once one of its packets was current when it was read. That caused [GT1](bug-gt1-live-backlogs-out-of-step.md).
 
 **Open.** A connection whose first packet waits for over 10 s looks like one with a late clock, which the known issues list.
 

@@ -7,9 +7,9 @@ The same happened to compressed bytes that were read ahead of a full spool (in 0
 
 **Cause.** The tap reads once to learn the first packet's time, and keeps that read in memory during the hold. The socket then had no unread byte, so the kernel sent a FIN.
 
-**Fix.** An accepted socket has a zero `SO_LINGER` from each read until all of that is spooled, so an exit resets it, as it does with unread bytes. This adds two system calls to a read.
-The first attempt covered only the first read, which missed the other triggers.
+**Fix.** An accepted socket has a zero `SO_LINGER` until the sender's end is read and spooled, so any earlier close resets it.
+The first attempt covered only the first read. The second covered each read until it was spooled, which missed [an end that is still on the network](bug-gt2-kill-confirms-an-upload-in-flight.md).
 
 **Open.** Like unread bytes, these packets are not counted as dropped, so a sender that ignores the reset loses them. Reading only the first packet was rejected without a trial, because its length is unknown before a read and the input may be compressed.
 
-**Tests.** The three `test_kill_does_not_confirm_*` fail without the fix. Their control is `test_kill_does_not_reset_a_spooled_upload`.
+**Tests.** The four `test_kill_does_not_confirm_*` fail without the fix.

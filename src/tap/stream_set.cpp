@@ -36,10 +36,11 @@ bool has_input(const InputReader& reader) {
 void StreamSet::add_stream(const std::string& name, InputReader reader, const std::string& peer_host) {
   streams_.push_back({name, std::move(reader), StreamCapture(context_.writer, kind_), peer_host,
                       std::chrono::system_clock::now().time_since_epoch()});
+  set_reset_on_close(streams_.back(), true);
 }
 
-void StreamSet::set_reset_on_close(Stream& stream, bool is_enabled) {
-  if (!stream.peer_host.empty() && std::exchange(stream.resets_on_close, is_enabled) != is_enabled) {
+void StreamSet::set_reset_on_close(const Stream& stream, bool is_enabled) {
+  if (!stream.peer_host.empty()) {
     const linger option{.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
     ::setsockopt(stream.reader.get_descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
   }
@@ -113,16 +114,21 @@ void StreamSet::update_holds() {
   exclude_wait_time(now);
   Duration earliest_time = Duration::max();
   Duration earliest_replay_time = Duration::max();
+  Duration earliest_live_backlog_time = Duration::max();
   for (Stream& stream : streams_) {
     if (!is_active(stream, now)) {
       continue;
     }
     earliest_time = std::min(earliest_time, *stream.packet_time);
+    stream.is_live |= stream.capture.is_current();
     // Only the recent rate counts, so a sender that has caught up with its backlog soon holds nobody.
     stream.first_packet_time =
         std::max(stream.first_packet_time, *stream.packet_time - 2 * (now - stream.first_read_time));
     if (is_catching_up(stream, now)) {
       earliest_replay_time = std::min(earliest_replay_time, *stream.packet_time);
+      if (stream.is_live) {
+        earliest_live_backlog_time = std::min(earliest_live_backlog_time, *stream.packet_time);
+      }
     }
   }
   for (Stream& stream : streams_) {
@@ -137,8 +143,9 @@ void StreamSet::update_holds() {
     if (!is_active(stream, now)) {
       continue;
     }
-    stream.is_live |= stream.capture.is_current();
-    const bool is_ahead = !stream.is_live && *stream.packet_time - kMaxPacketTimeDifference > earliest_replay_time;
+    const bool is_current = stream.has_spooled_packet ? stream.capture.is_current() : stream.is_live;
+    const bool is_ahead = !is_current && *stream.packet_time - kMaxPacketTimeDifference >
+                                             (stream.is_live ? earliest_live_backlog_time : earliest_replay_time);
     stream.hold_deadline = is_ahead ? std::min(stream.hold_deadline, now + kMaxReplayHoldTime) : TimePoint::max();
     bool is_held = may_hold && is_ahead && now < stream.hold_deadline;
     if (Stream* predecessor = may_hold && !is_held ? find_predecessor(stream, now) : nullptr) {
@@ -165,7 +172,6 @@ void StreamSet::update_holds() {
 void StreamSet::spool_records(Stream& stream) {
   stream.capture.write_records();
   stream.packet_time = stream.capture.find_packet_time();
-  set_reset_on_close(stream, stream.reader.has_buffered_input());
 }
 
 StreamSet::Stream* StreamSet::find_predecessor(const Stream& stream, TimePoint now) {
@@ -213,7 +219,6 @@ bool StreamSet::is_catching_up(const Stream& stream, TimePoint now) {
 bool StreamSet::read_stream(Stream& stream) {
   const uint64_t previous_raw_bytes = stream.reader.get_raw_bytes();
   std::optional<size_t> size;
-  set_reset_on_close(stream, true);
   try {
     size = stream.reader.read_once(stream.capture.get_space(context_.writer.get_read_bytes()));
   } catch (const Error& error) {
@@ -224,6 +229,7 @@ bool StreamSet::read_stream(Stream& stream) {
   if (size == 0) {
     stream.has_left = stream.capture.is_current() && !stream.capture.has_partial_record();
     finish_stream(stream);
+    set_reset_on_close(stream, false);
     return true;
   }
   stream.capture.commit(size.value_or(0));
@@ -265,8 +271,7 @@ void StreamSet::finish_stream(Stream& stream) {
   }
 }
 
-void StreamSet::record_end(Stream& stream) {
-  set_reset_on_close(stream, false);
+void StreamSet::record_end(const Stream& stream) {
   if (stream.packet_time) {
     may_get_backlog_ |= !stream.has_left;
     leave_time_ = Clock::now();

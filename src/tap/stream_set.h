@@ -52,7 +52,6 @@ class StreamSet {
     /// The end of its last hold.
     std::optional<TimePoint> release_time{};
     bool has_spooled_packet = false;
-    bool resets_on_close = false;
     /// Without it, the stream waits only while a predecessor has unread bytes.
     bool waits_for_bytes_in_flight = true;
     /// A later stream waits for its end, and the raw bytes that were read during such waits.
@@ -65,14 +64,15 @@ class StreamSet {
     bool has_left = false;
   };
 
-  /// A sender takes an orderly close for a confirmation. So if the tap exits while bytes of an accepted connection are
-  /// only in memory, that must be reset, as it is with unread bytes.
-  static void set_reset_on_close(Stream& stream, bool is_enabled);
+  /// A sender takes an orderly close for a confirmation. So an accepted connection is reset, also by a crash, unless
+  /// all of it is spooled, up to the sender's end.
+  static void set_reset_on_close(const Stream& stream, bool is_enabled);
   static void spool_records(Stream& stream);
   /// No stream is read while the spool waits for space, so that time makes none idle or slow.
   void exclude_wait_time(TimePoint now);
   /// The stream has one clock, so a later capture would end the flows of an earlier one. This holds a replay back while
-  /// an earlier one is catching up. A live capture is never held, because its writer would drop packets.
+  /// an earlier one is catching up. A live capture's writer would drop packets, so only its backlog is held, and only
+  /// for another live capture's.
   void update_holds();
   /// A sender's close returns while the kernel still has its bytes, so its next connection overlaps that one. Returns
   /// an earlier stream that `stream` may continue in this way and must wait for, or null.
@@ -90,7 +90,7 @@ class StreamSet {
   void finish_stream(Stream& stream);
   /// Its packets are from before the request to stop, so its writer may have more of them.
   bool has_backlog(const Stream& stream) const;
-  void record_end(Stream& stream);
+  void record_end(const Stream& stream);
   /// The start of the stream's time limits after the request to stop. They exclude the time for which it is held.
   TimePoint get_drain_start_time(const Stream& stream) const;
   bool is_grace_over(const Stream& stream) const;

@@ -254,13 +254,31 @@ def test_kill_does_not_confirm_a_held_upload(cluster: Cluster) -> None:
     wait_for_query(cluster, names[-1])
 
 
-def test_kill_does_not_reset_a_spooled_upload(cluster: Cluster) -> None:
+def test_kill_does_not_confirm_an_upload_whose_end_has_not_arrived(cluster: Cluster) -> None:
     tap = start_listener(cluster)
     with open_connection(cluster) as upload:
         upload.sendall(build_capture(["upload"]))
         wait_for_query(cluster, "upload")
         tap.kill()
-        assert upload.recv(1) == b""
+        with pytest.raises(ConnectionResetError):
+            upload.recv(1)
+
+
+def test_backlogs_of_live_senders_are_read_in_time_order(cluster: Cluster) -> None:
+    """Future packet times stand in for a backlog: neither is current."""
+    tap = start_listener(cluster, "--spool-bytes", 1 << 19)
+    with open_connection(cluster) as earlier, open_connection(cluster) as later:
+        for connection, name in ((earlier, "first"), (later, "second")):
+            connection.sendall(PCAP_HEADER + build_record(name, time_s := int(time.time()) + 1))
+            wait_for_query(cluster, name)
+        tap.send_signal(signal.SIGSTOP)
+        wait_until_stopped(tap.pid)
+        earlier.sendall(build_padding(time_s + 1000, 300) + build_record("earlier", time_s + 1000))  # Five reads.
+        later.sendall(build_padding(time_s + 2000, 100) + build_record("later", time_s + 2000))  # Two reads.
+    tap.send_signal(signal.SIGCONT)
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    check_ordered_delivery(cluster, ["first", "second", "earlier", "later"])
 
 
 def start_listener_on_a_full_file_system(cluster: Cluster, tmp_path: Path) -> tuple[Tap, FileFaults]:
