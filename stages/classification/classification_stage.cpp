@@ -66,12 +66,6 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
                           ByteView snapshot)
       : classifier_(classifier), pipeline_version_(pipeline_version) {
     read_snapshot(snapshot, kSnapshotVersion, [this](ByteReader& reader) { reader(match_counts_); });
-    // An entry does not name its rule. If no rule has its lifetime, the new one may be any, so no sweep may erase it
-    // before the longest has passed.
-    const std::set<uint32_t>& durations_s = classifier_.rules.get_suppression_durations();
-    match_counts_.convert_lifetimes([&durations_s](uint32_t lifetime_s) {
-      return durations_s.empty() || durations_s.contains(lifetime_s) ? lifetime_s : *durations_s.rbegin();
-    });
     JsonWriter& json = classifier_.json;
     json.clear();
     json.write_key("tenant").write_text(stream.tenant);
@@ -187,7 +181,13 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
         end_line(output);
       }
     }
-    if (const size_t count = match_counts_.enforce_limits(now_s, classifier_.max_suppression_entries); count > 0) {
+    // An entry does not name its rule. If no rule has its lifetime, the new one may be any, up to the longest.
+    const auto convert_lifetime = [this](uint32_t lifetime_s) {
+      const std::set<uint32_t>& durations_s = classifier_.rules.get_suppression_durations();
+      return durations_s.empty() || durations_s.contains(lifetime_s) ? lifetime_s : *durations_s.rbegin();
+    };
+    const size_t count = match_counts_.enforce_limits(now_s, classifier_.max_suppression_entries, convert_lifetime);
+    if (count > 0) {
       write_anomaly({time_ns, count}, "classification.suppression_evicted", output);
     }
   }

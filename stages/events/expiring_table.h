@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <functional>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -61,8 +62,10 @@ class ExpiringTable {
   }
 
   /// Erases expired entries once in a while. If more than `max_size` remain, evicts the oldest down to three quarters
-  /// of it, and returns their number.
-  size_t enforce_limits(uint32_t now_s, size_t max_size) {
+  /// of it, and returns their number. An entry expires after `convert_lifetime(lifetime_s)`, but a full table does not
+  /// extend a lifetime, which could evict other entries.
+  template <class Converter = std::identity>
+  size_t enforce_limits(uint32_t now_s, size_t max_size, const Converter& convert_lifetime = {}) {
     const bool is_full = entries_.size() > max_size;
     // Timestamps that jump back and forth must not cause a sweep at every call.
     const bool is_amortized = ++call_count_ > entries_.size() / kMaxSweptEntriesPerCall;
@@ -73,8 +76,11 @@ class ExpiringTable {
     // One wrong timestamp must not erase everything, so after a jump an entry also survives by the previous time.
     const uint32_t other_s = is_full || Entry{last_sweep_s_, kMinJumpS}.is_live(now_s) ? now_s : last_sweep_s_;
     last_sweep_s_ = now_s;
-    absl::erase_if(entries_,
-                   [&](const auto& pair) { return !pair.second.is_live(now_s) && !pair.second.is_live(other_s); });
+    absl::erase_if(entries_, [&](const auto& pair) {
+      const uint32_t lifetime_s = convert_lifetime(pair.second.lifetime_s);
+      const Entry entry{pair.second.start_s, is_full ? std::min(lifetime_s, pair.second.lifetime_s) : lifetime_s};
+      return !entry.is_live(now_s) && !entry.is_live(other_s);
+    });
     const size_t target_size = max_size / 4 * 3;
     const size_t evicted_count = is_full && entries_.size() > target_size ? entries_.size() - target_size : 0;
     if (evicted_count > 0) {

@@ -154,6 +154,34 @@ TEST(Rules, ApplyALoweredSuppressionToEarlierAlerts) {
   EXPECT_THAT(list_alert_times(500, 10, {9, 10, 19, 20}), ::testing::ElementsAre(0, 10, 20));
 }
 
+TEST(Rules, EvictNoOtherSuppressionWhenOneIsLowered) {
+  const auto make_analysis_settings = [](int suppress_s) {
+    nlohmann::json settings = make_settings(
+        kAlertHead + "when.dest_port = 80\nsuppress_s = 86400\n[[alert]]\nsignature_id = 2\nsignature = 'frequent'\n" +
+        "when.dest_port = 81\nsuppress_by = ['src_port']\nsuppress_s = " + std::to_string(suppress_s));
+    settings["max_suppression_entries"] = 100;
+    return AnalysisSettings{.classification = settings};
+  };
+  RecordScript script;
+  const auto add_frequent_matches = [&script](int start_s, int end_s) {
+    for (int time_s = start_s; time_s < end_s; ++time_s) {
+      script.advance_time(1);
+      script.end_flow(script.start_flow(make_identity(kTcp, 81, "10.0.0.1", "198.51.100.1", 10000 + time_s)));
+    }
+  };
+  script.end_flow(script.start_flow(make_identity(kTcp, 80)));
+  add_frequent_matches(0, 115);
+  const size_t switch_index = script.get_records().size();
+  add_frequent_matches(115, 240);
+  script.end_flow(script.start_flow(make_identity(kTcp, 80)));
+  const Events events =
+      run_with_settings_change(script, switch_index, make_analysis_settings(60), make_analysis_settings(30));
+  const auto signature_ids = collect_values(events, "alert", "/alert/signature_id").get<std::vector<int>>();
+  EXPECT_EQ(std::ranges::count(signature_ids, 1), 1);
+  EXPECT_EQ(std::ranges::count(signature_ids, 2), 240);
+  EXPECT_THAT(select_events(events, "anomaly"), ::testing::IsEmpty());
+}
+
 TEST(Rules, ApplyARaisedSuppressionToEarlierAlerts) {
   EXPECT_THAT(list_alert_times(600, 1000, {599, 999, 1000}), ::testing::ElementsAre(0, 1000));
   EXPECT_THAT(list_alert_times(500, 1000, {999, 1000}), ::testing::ElementsAre(0, 1000));
