@@ -1,5 +1,6 @@
 """An exception of a signal handler can end `Tap.send_chunk` at any line, and an outage can end any call."""
 
+import io
 import itertools
 import linecache
 import sys
@@ -110,6 +111,15 @@ def test_failed_open_of_the_next_generation_can_be_repeated(cluster, tap, monkey
     assert tap.generation == expected_generation
     tap.send_chunk(PCAP_HEADER + build_record("second"), is_last=True)
     check_delivery(cluster, ["first", "second"])
+
+
+def test_next_generation_follows_those_of_other_taps(cluster, tap):
+    tap.send_chunk(build_record("first"), is_last=True)
+    for name in ("second", "third"):
+        eagerpipe.send_file(tap._cluster, tap._name, io.BytesIO(PCAP_HEADER + build_record(name)))
+    tap.open_next_generation()
+    tap.send_chunk(PCAP_HEADER + build_record("last"), is_last=True)
+    check_delivery(cluster, ["first", "second", "third", "last"])
 
 
 def test_chunk_after_a_failed_open_of_the_next_generation_is_refused(tap, monkeypatch):

@@ -27,6 +27,7 @@ _OPEN_STREAM, _CHUNK_HEADER, _STREAM_OPENED, _CHUNKS_ACCEPTED, _BUSY, _STREAM_RE
 _INPUT_MAPPING, _INPUT_MAPPING_LAYOUT = 8, "IIQQB"
 _LATEST_GENERATION = 0xFFFFFFFF
 _CRC32_PAIR = 1
+_SUPERSEDED_CAUSE = 2
 # A reply may take this much longer than a silence.
 _REPLY_MARGIN_S = 1.0
 _MAX_SILENCE_TIMEOUT_S = 12.0
@@ -40,6 +41,10 @@ _taps: "weakref.WeakSet[Tap]" = weakref.WeakSet()
 
 class _SupersededError(ConnectionError):
     """Another tap has opened the stream while this one was disconnected. It may have exited without a chunk."""
+
+
+class _OutdatedGenerationError(Error):
+    """The tap cannot open the generation again, as when a later one exists."""
 
 
 class Tap:
@@ -95,12 +100,16 @@ class Tap:
         if self._is_opened:  # Otherwise an earlier request for `generation` has failed.
             self.generation += 1
         self._is_opened = self._is_superseded = False
-        self._run(lambda link: True)
+        try:
+            self._run(lambda link: True)
+        except _OutdatedGenerationError:
+            self.generation = _LATEST_GENERATION
+            self._run(lambda link: True)
 
     def send_chunk(self, data: bytes, is_last: bool = False) -> None:
         """Returns once the chunk is accepted. After a call that has raised an exception, an equal chunk repeats it."""
         if not self._is_opened:
-            raise Error(f"generation {self.generation} of {self._name!r} is not open; repeat open_next_generation")
+            raise Error(f"the next generation of {self._name!r} is not open; repeat open_next_generation")
         start = self._find_chunk_start(data, is_last)
         end = start.advance(data, is_last)
         header = pack("QQIIq??Q", start.next_sequence, start.byte_count, len(data), 0, 0, is_last, False, end.checksum)
@@ -349,10 +358,10 @@ def _read_generations(opened: Reader) -> tuple[list[Generation], bool]:
 
 def _check_refusal(reply_type: int, reader: Reader) -> None:
     if reply_type == _STREAM_REFUSED:
-        reader.read_number("B")
-        message = reader.read_string()
-        may_reopen = not reader.is_at_end() and reader.read_number("?")
-        raise (_SupersededError if may_reopen else Error)(message)
+        cause, message = reader.read_number("B"), reader.read_string()
+        if not reader.is_at_end() and reader.read_number("?"):  # StreamRefused.may_reopen
+            raise _SupersededError(message)
+        raise (_OutdatedGenerationError if cause == _SUPERSEDED_CAUSE else Error)(message)
 
 
 def _wait_for_reply(link: Link) -> Reader | None:
