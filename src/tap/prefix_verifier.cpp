@@ -1,6 +1,7 @@
 #include "tap/prefix_verifier.h"
 
 #include <algorithm>
+#include <span>
 
 #include "tap/capture_scanner.h"
 
@@ -303,8 +304,10 @@ PrefixVerifier::Verdict PrefixVerifier::finish() const {
     return std::ranges::any_of(candidates_, [&](const auto& entry) { return predicate(generations_[entry.second]); });
   };
   if (end_.offset < kStreamHeadBytes) {
-    const bool is_known_head = has_candidate(
-        [this](const Generation& generation) { return generation.hint && generation.hint->head.size() > end_.offset; });
+    // A hint has the head of the whole input, also if its generation starts later.
+    const bool is_known_head = has_candidate([this](const Generation& generation) {
+      return generation.hint && generation.hint->head.size() > end_.offset && !follows_lost_input(generation);
+    });
     if (is_known_head && has_compared_packet_) {
       return Verdict::kComplete;
     }
@@ -362,6 +365,48 @@ bool PrefixVerifier::is_ledger_stale() const {
          });
 }
 
+std::optional<uint64_t> PrefixVerifier::find_loss_offset(const Generation& generation) const {
+  if (!generation.has_lost_data || generation.has_other_start || !generation.match_offset) {
+    return std::nullopt;
+  }
+  // An empty generation matches every input, and has lost chunks only if it has a mapping or a first packet.
+  if (const InputMapping mapping = generation.get_mapping();
+      generation.position.byte_count > 0 || mapping != InputMapping{}) {
+    return std::max(*generation.match_offset, mapping.start_offset);
+  }
+  if (!generation.first_packet) {
+    return std::nullopt;
+  }
+  if (generation.has_equal_first_packet) {
+    return 0;
+  }
+  // Otherwise a library's generation can only have continued the earlier ones.
+  uint64_t offset = 0;
+  for (const Generation& earlier : std::span(generations_.data(), &generation)) {
+    offset = std::max(offset, earlier.match_offset.value_or(0));
+  }
+  return offset > 0 ? std::optional(offset) : std::nullopt;
+}
+
+bool PrefixVerifier::has_lost_predecessor(const Generation& generation) const {
+  // A predecessor that is not listed has expired, unless it was missing from the start, soon after a recovery.
+  const uint64_t first_of_history = generation.generation / kGenerationCountPerHistory * kGenerationCountPerHistory;
+  const InputMapping mapping = generation.get_mapping();
+  return first_of_history > 0 && mapping.start_offset > 0 && !mapping.had_predecessor &&
+         generation.position.byte_count > 0 &&
+         std::ranges::count(generations_, first_of_history, &Generation::generation) > 0;
+}
+
+bool PrefixVerifier::follows_lost_input(const Generation& generation) const {
+  const uint64_t start_offset = generation.get_mapping().start_offset;
+  const auto has_lost_unmatched_input = [&](const Generation& other) {
+    const std::optional<uint64_t> offset = find_loss_offset(other);
+    return offset && match_.record_offset <= *offset && *offset < std::min(start_offset, end_.offset);
+  };
+  return match_.record_offset < std::min(start_offset, end_.offset) &&
+         (has_lost_predecessor(generation) || std::ranges::any_of(generations_, has_lost_unmatched_input));
+}
+
 std::optional<uint32_t> PrefixVerifier::find_incomplete_generation(uint64_t known_offset) const {
   if (!start_ || start_->offset > 0 || sent_end_.index > start_->index) {
     return std::nullopt;
@@ -373,26 +418,19 @@ std::optional<uint32_t> PrefixVerifier::find_incomplete_generation(uint64_t know
       matches.push_back(&generation);
     }
   }
-  const auto get_mapping = [](const Generation* entry) { return entry->hint ? entry->hint->mapping : InputMapping{}; };
   for (const Generation* generation : matches) {
-    const InputMapping mapping = get_mapping(generation);
+    const InputMapping mapping = generation->get_mapping();
     const uint64_t end_offset = std::max(*generation->match_offset, mapping.start_offset);
     const auto has_byte = [&](uint64_t offset) {
       return offset < known_offset || std::ranges::any_of(matches, [&](const Generation* other) {
-               return get_mapping(other).start_offset <= offset && offset < *other->match_offset;
+               return other->get_mapping().start_offset <= offset && offset < *other->match_offset;
              });
     };
     // An abort can end a generation before its gap.
     const bool has_gap = mapping.has_gap && end_offset == generation->position.byte_count + mapping.offset_difference;
-    // An empty generation matches every input, and has lost chunks only if it has a mapping.
-    const bool has_lost_end = generation->has_lost_data && !generation->has_other_start &&
-                              (generation->position.byte_count > 0 || mapping != InputMapping{}) &&
-                              end_offset < match_.record_offset && !has_byte(end_offset);
-    // A predecessor that is not listed has expired, unless it was missing from the start, soon after a recovery.
-    const uint64_t first_of_history = generation->generation / kGenerationCountPerHistory * kGenerationCountPerHistory;
-    const bool has_lost_start = first_of_history > 0 && mapping.start_offset > 0 && !mapping.had_predecessor &&
-                                generation->position.byte_count > 0 && !has_byte(mapping.start_offset - 1) &&
-                                std::ranges::count(generations_, first_of_history, &Generation::generation) > 0;
+    const std::optional<uint64_t> loss_offset = find_loss_offset(*generation);
+    const bool has_lost_end = loss_offset && *loss_offset < match_.record_offset && !has_byte(*loss_offset);
+    const bool has_lost_start = has_lost_predecessor(*generation) && !has_byte(mapping.start_offset - 1);
     if (has_gap || has_lost_end || has_lost_start) {
       return generation->generation;
     }

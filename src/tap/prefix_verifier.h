@@ -67,7 +67,12 @@ class PrefixVerifier {
   /// Decides although no fragment was the last.
   Verdict finish() const;
 
-  bool has_pending_abort() const { return std::ranges::any_of(generations_, &Generation::is_abort_pending); }
+  /// The abort of a generation that may have a part of this input waits for the sink.
+  bool has_pending_abort() const {
+    return std::ranges::any_of(generations_, [](const Generation& generation) {
+      return generation.is_abort_pending && !generation.has_other_start;
+    });
+  }
   /// The match or `verdict` keeps input from being sent because of chunks that a pending abort can discard.
   bool depends_on_pending_abort(Verdict verdict) const;
 
@@ -91,7 +96,7 @@ class PrefixVerifier {
   bool is_ledger_stale() const;
   /// This host has sent the latest generation.
   bool has_latest_hint() const { return !generations_.empty() && generations_.back().is_from_this_host; }
-  InputMapping get_latest_mapping() const { return generations_.back().hint.value_or(GenerationHint{}).mapping; }
+  InputMapping get_latest_mapping() const { return generations_.back().get_mapping(); }
   /// For an input that is compared from its start: a generation before, in or after which a part of it is lost,
   /// although the match is later. Another name may have the bytes before `known_offset`.
   std::optional<uint32_t> find_incomplete_generation(uint64_t known_offset) const;
@@ -121,6 +126,8 @@ class PrefixVerifier {
     uint64_t max_end_offset = 0;
     /// It cannot end after the last fragment.
     bool is_excluded = false;
+
+    InputMapping get_mapping() const { return hint ? hint->mapping : InputMapping{}; }
   };
 
   /// The Python client computes the checksum of a generation from that one's own bytes, including its preamble.
@@ -136,6 +143,12 @@ class PrefixVerifier {
   };
 
   bool is_overtaken() const;
+  /// The input's offset from which a matched generation may have lost chunks of it.
+  std::optional<uint64_t> find_loss_offset(const Generation& generation) const;
+  /// It continues an input whose previous generation a recovery has lost.
+  bool has_lost_predecessor(const Generation& generation) const;
+  /// Input between the match and the start of `generation` is lost.
+  bool follows_lost_input(const Generation& generation) const;
   bool may_be_continuation(const Generation& generation) const;
   void add_candidate(uint64_t offset, size_t generation_index);
   /// For the generations after that one, which ends at the match. `prefix` is that of the match.

@@ -51,6 +51,7 @@ from test_tap_incomplete_generations import (
     abort_extension_of_a_python_continuation,
     accept_without_results,
     block_hint_files,
+    count_repeats_after_a_discarded_start,
     recover_from_loss_of_ingress,
     send_and_expire_directory,
     send_in_small_chunks,
@@ -322,3 +323,9 @@ def test_live_connection_waits_for_a_held_backlog(cluster: Cluster) -> None:
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="it looks like a replay; a pause of 2 s releases it")
 def test_live_sender_with_a_late_clock_is_not_held(cluster: Cluster) -> None:
     assert is_live_sender_read_during_a_replay(cluster, clock_lag_s=60)
+
+
+@pytest.mark.xfail(strict=True, reason="only its predecessor's end gives the offset of a library's generation")
+def test_python_continuation_of_a_discarded_generation_is_not_repeated(cluster: Cluster, tmp_path: Path) -> None:
+    """The control is test_rerun_repeats_no_continuation_of_a_discarded_generation."""
+    assert count_repeats_after_a_discarded_start(cluster, tmp_path, is_rest_from_python=True) == 0

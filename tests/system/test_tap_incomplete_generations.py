@@ -695,3 +695,22 @@ def test_rerun_after_an_abort_of_an_earlier_generation(cluster: Cluster, tmp_pat
 @pytest.mark.parametrize("packet_count", [150, 200])
 def test_rerun_during_an_abort_of_an_earlier_generation(cluster: Cluster, tmp_path: Path, packet_count: int) -> None:
     check_rerun_after_an_abort_of_an_earlier_generation(cluster, tmp_path, packet_count, is_sink_down=True)
+
+
+def count_repeats_after_a_discarded_start(cluster: Cluster, tmp_path: Path, is_rest_from_python: bool) -> int:
+    names = make_names("query", 1000)
+    accept_without_results(cluster, lambda: send_from_other_host(cluster, tmp_path, names[:500]))
+    if is_rest_from_python:
+        send_with_python(cluster, names)
+    else:
+        send_from_other_host(cluster, tmp_path, names)
+    cluster.run("stream", "abort", "stdin", "--generation", 0)
+    cluster.up()
+    send_from_other_host(cluster, tmp_path, names)
+    counts = read_delivery(cluster).counts
+    assert counts.keys() >= set(names[500:])
+    return counts.total() - len(counts)
+
+
+def test_rerun_repeats_no_continuation_of_a_discarded_generation(cluster: Cluster, tmp_path: Path) -> None:
+    assert count_repeats_after_a_discarded_start(cluster, tmp_path, is_rest_from_python=False) == 0

@@ -1,6 +1,7 @@
 """Taps during the abort of an earlier generation, which is pending until the sink says how much it has."""
 
 import io
+import math
 import subprocess
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -27,6 +28,19 @@ NAMES, OTHER_NAMES = make_names("query", 300), make_names("other", 100)
 @pytest.fixture
 def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     return start_cluster(SMALL_CLUSTER)
+
+
+class ShortAbortTimeoutClient(eagerpipe.Cluster):
+    """Waits only 3 s for an abort. Other failures, such as those of a slow open, keep the default timeout."""
+
+    def check_timeout(self, elapsed_s: float, cause: Exception) -> None:
+        super().check_timeout(math.inf if WAIT_MESSAGE in str(cause) and elapsed_s > 3 else elapsed_s, cause)
+
+
+def check_delivery_after_abort(cluster: Cluster, names: list[str]) -> None:
+    """The counts of a stream can be equal before its abort has committed the chunk with the error."""
+    wait_until(lambda: read_delivery(cluster).error_messages, "the abort has its error event")
+    check_delivery(cluster, names, error_count=1)
 
 
 def abort_without_sink(cluster: Cluster, generation: int, stream_name: str = "stdin") -> None:
@@ -60,7 +74,7 @@ def test_rerun_waits_for_a_pending_abort(cluster: Cluster, tmp_path: Path, is_pi
     wait_for_message(tap, WAIT_MESSAGE)
     cluster.up()
     assert tap.wait(TIMEOUT_S) == 0
-    check_delivery(cluster, NAMES[:packet_count] + OTHER_NAMES, error_count=1)
+    check_delivery_after_abort(cluster, NAMES[:packet_count] + OTHER_NAMES)
 
 
 @pytest.mark.parametrize("packet_count", [200, 300])
@@ -68,13 +82,13 @@ def test_python_rerun_waits_for_a_pending_abort(cluster: Cluster, tmp_path: Path
     abort_earlier_generation(cluster, tmp_path)
     names = NAMES[:packet_count]
     with pytest.raises(eagerpipe.Error, match=WAIT_MESSAGE):
-        eagerpipe.send_file(eagerpipe.Cluster(cluster.directory, 3), "stdin", io.BytesIO(build_capture(names)))
+        eagerpipe.send_file(ShortAbortTimeoutClient(cluster.directory), "stdin", io.BytesIO(build_capture(names)))
     send_with_python(cluster, ["unrelated"])
     with ThreadPoolExecutor() as executor:
         rerun = executor.submit(send_with_python, cluster, names)
         cluster.up()
         rerun.result()
-    check_delivery(cluster, [*names, *OTHER_NAMES, "unrelated"], error_count=1)
+    check_delivery_after_abort(cluster, [*names, *OTHER_NAMES, "unrelated"])
 
 
 def test_live_taps_do_not_wait_for_a_pending_abort(cluster: Cluster, tmp_path: Path) -> None:
@@ -91,7 +105,7 @@ def test_live_taps_do_not_wait_for_a_pending_abort(cluster: Cluster, tmp_path: P
     assert finish_tap(tap)[0] == 0
     cluster.run("send", "-", input=build_capture(OTHER_NAMES), text=False)
     cluster.up()
-    check_delivery(cluster, NAMES[100:] + OTHER_NAMES, error_count=1)
+    check_delivery_after_abort(cluster, NAMES[100:] + OTHER_NAMES)
 
 
 @pytest.mark.parametrize("spool_bytes", [1 << 20, 64 << 20])
@@ -115,6 +129,27 @@ def test_rerun_reports_a_pending_abort_between_generations(cluster: Cluster, tmp
     assert read_delivery(cluster).counts == dict.fromkeys(names[:20_000] + names[20_100:], 1)
 
 
+@pytest.mark.parametrize(
+    "is_library",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="it may continue any later packet"))],
+)
+def test_full_spool_does_not_wait_for_an_unrelated_abort(cluster: Cluster, tmp_path: Path, is_library: bool) -> None:
+    names = make_names("query", 5000)
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("decode")))
+    if is_library:
+        send_with_python(cluster, OTHER_NAMES)
+    else:
+        assert send_from_other_host(cluster, tmp_path, OTHER_NAMES)[0] == 0
+    assert send_from_other_host(cluster, tmp_path, names)[0] == 0
+    abort_without_sink(cluster, 0)
+    (tmp_path / "stdin").write_bytes(build_capture([*names, "new"]))
+    log_path = tmp_path / "stderr"
+    with subprocess.Popen(["cat", tmp_path / "stdin"], stdout=subprocess.PIPE) as writer, log_path.open("wb") as log:
+        tap = cluster.start("send", "--spool-bytes", 65536, "-", stdin=writer.stdout, stderr=log)
+        wait_until(lambda: tap.poll() is not None or WAIT_MESSAGE in log_path.read_text(), "the tap exits or waits")
+        assert tap.poll() == 0, log_path.read_text()
+
+
 @pytest.mark.parametrize("has_later_generation", [False, True])
 def test_directory_reports_a_pending_abort(cluster: Cluster, tmp_path: Path, has_later_generation: bool) -> None:
     (directory := tmp_path / "captures").mkdir()
@@ -134,4 +169,4 @@ def test_generation_list_omits_what_a_pending_abort_can_discard(cluster: Cluster
         patch.setattr(eagerpipe.tap, "_read_pending_aborts", lambda opened: {})
         send_with_python(cluster, NAMES)
     cluster.up()
-    check_delivery(cluster, NAMES + OTHER_NAMES, error_count=1)
+    check_delivery_after_abort(cluster, NAMES + OTHER_NAMES)

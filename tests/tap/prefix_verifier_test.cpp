@@ -42,14 +42,17 @@ struct Outcome {
   PrefixVerifier::Match match;
   size_t read_bytes = 0;
   bool depends_on_pending_abort = false;
+  bool has_pending_abort = false;
+  std::optional<uint32_t> incomplete_generation;
 };
 
 Outcome verify(const std::vector<GenerationState>& generations, ByteView input, ByteView known_head = {},
-               const std::vector<GenerationState>& pending_aborts = {}) {
+               const std::vector<GenerationState>& pending_aborts = {},
+               const std::vector<InputMapping>& mappings = {}) {
   const auto load_hints = [&](uint32_t /*generation*/) {
     return std::vector{GenerationHint{.head = {known_head.begin(), known_head.end()}}};
   };
-  PrefixVerifier verifier(generations, load_hints, false, {}, pending_aborts);
+  PrefixVerifier verifier(generations, load_hints, false, mappings, pending_aborts);
   ChunkCutter cutter(3000);
   cutter.append(input);
   cutter.finish();
@@ -65,9 +68,46 @@ Outcome verify(const std::vector<GenerationState>& generations, ByteView input, 
         position = {position.index + 1, cut.offset + cut.bytes.size(),
                     extend_stream_checksum(position.checksum, cut.offset, cut.bytes), scanner.get_packet_count()};
     if (const Verdict verdict = verifier.add_fragment(chunk); verdict != Verdict::kUndecided) {
-      return {verdict, verifier.get_match(), position.offset, verifier.depends_on_pending_abort(verdict)};
+      return {verdict,
+              verifier.get_match(),
+              position.offset,
+              verifier.depends_on_pending_abort(verdict),
+              verifier.has_pending_abort(),
+              verifier.find_incomplete_generation(0)};
     }
   }
+}
+
+/// A generation of which an abort has discarded every chunk.
+GenerationState make_discarded_generation(uint32_t generation) {
+  return {generation, {.is_closed = true}, true};
+}
+
+size_t find_first_packet_end(ByteView capture) {
+  size_t size = kHeaderBytes + 1;
+  while (find_record_end(capture, size) <= kHeaderBytes) {
+    ++size;
+  }
+  return size;
+}
+
+/// What `send` stores for a generation that holds `input` from the record at `start`.
+InputMapping make_mapping(ByteView input, size_t start) {
+  const size_t end = find_first_packet_end(input);
+  return {.first_packet_end = static_cast<uint32_t>(end),
+          .first_packet_checksum = static_cast<uint32_t>(extend_stream_checksum(0, 0, input.first(end))),
+          .start_offset = start,
+          .offset_difference = start > 0 ? start - kHeaderBytes : 0,
+          .had_predecessor = start > 0};
+}
+
+/// What a library stores for such a generation.
+InputMapping make_library_mapping(ByteView input, size_t start) {
+  Bytes content(input.begin(), input.begin() + kHeaderBytes);
+  append_bytes(content, input.subspan(std::max(start, kHeaderBytes)));
+  InputMapping mapping = make_mapping(content, 0);
+  mapping.has_only_first_packet = true;
+  return mapping;
 }
 
 TEST(PrefixVerifier, PredecessorThatExpiresAfterARecoveryIsNoLoss) {
@@ -158,6 +198,77 @@ TEST(PrefixVerifier, OnlyInputThatWouldBeSkippedDependsOnAPendingAbort) {
   EXPECT_FALSE(depends_on_abort(ByteView(input).first(start)));
   EXPECT_FALSE(depends_on_abort(other_input));
   EXPECT_FALSE(depends_on_abort(generate_capture(3)));
+}
+
+TEST(PrefixVerifier, IgnoresAPendingAbortWithAnotherFirstPacket) {
+  const Bytes input = generate_capture(1);
+  const Bytes other_input = generate_capture(2);
+  const auto has_pending_abort = [&](ByteView aborted_input, const InputMapping& mapping) {
+    return verify({make_discarded_generation(0), make_generation(1, input, 0, input.size())}, input, {},
+                  {make_generation(0, aborted_input, 0, 30'000)}, {mapping, make_mapping(input, 0)})
+        .has_pending_abort;
+  };
+  EXPECT_FALSE(has_pending_abort(other_input, make_mapping(other_input, 0)));
+  EXPECT_TRUE(has_pending_abort(input, make_mapping(input, 0)));
+  // A library's generation can start with any packet of the input.
+  EXPECT_TRUE(has_pending_abort(other_input, make_library_mapping(other_input, 0)));
+}
+
+TEST(PrefixVerifier, KnownHeadOfALaterGenerationHidesNoLoss) {
+  const Bytes input = generate_capture(1);
+  const Bytes other_input = generate_capture(2);
+  const ByteView head = ByteView(input).first(kStreamHeadBytes);
+  const size_t start = find_record_end(input, 2000);
+  const GenerationState continuation = make_generation(1, input, start, input.size());
+  const auto verify_after_abort = [&](size_t size, const InputMapping& aborted_mapping) {
+    return verify({make_discarded_generation(0), continuation}, head.first(size), head, {},
+                  {aborted_mapping, make_mapping(input, start)})
+        .verdict;
+  };
+  for (const InputMapping& mapping : {make_mapping(input, 0), make_library_mapping(input, 0)}) {
+    EXPECT_EQ(verify_after_abort(start, mapping), Verdict::kSendRest);
+    EXPECT_EQ(verify_after_abort(4000, mapping), Verdict::kShorter);
+  }
+  // The predecessor has expired, and the abort was of another input.
+  for (const InputMapping& mapping : {make_mapping(other_input, 0), make_library_mapping(other_input, 0)}) {
+    EXPECT_EQ(verify_after_abort(start, mapping), Verdict::kComplete);
+  }
+  for (const bool had_predecessor : {false, true}) {
+    InputMapping mapping = make_mapping(input, start);
+    mapping.had_predecessor = had_predecessor;
+    const GenerationState after_recovery = make_generation(kGenerationCountPerHistory, input, start, input.size());
+    EXPECT_EQ(verify({after_recovery}, head.first(start), head, {}, {mapping}).verdict,
+              had_predecessor ? Verdict::kComplete : Verdict::kSendRest);
+  }
+}
+
+TEST(PrefixVerifier, FindsADiscardedGenerationOfALibrary) {
+  const Bytes input = generate_capture(1);
+  const size_t lost_start = find_record_end(input, 10'000);
+  const size_t lost_end = find_record_end(input, 30'000);
+  const GenerationState first = make_generation(0, input, 0, lost_start);
+  const GenerationState discarded = make_discarded_generation(1);
+  const GenerationState last = make_generation(2, input, lost_end, input.size());
+  const InputMapping last_mapping = make_mapping(input, lost_end);
+  const auto find_incomplete_generation = [&](const std::vector<GenerationState>& generations,
+                                              const std::vector<InputMapping>& mappings) {
+    const Outcome outcome = verify(generations, input, {}, {}, mappings);
+    EXPECT_EQ(outcome.verdict, Verdict::kComplete);
+    return outcome.incomplete_generation;
+  };
+  EXPECT_EQ(find_incomplete_generation({discarded, last}, {make_library_mapping(input, 0), last_mapping}), 1);
+  EXPECT_EQ(find_incomplete_generation({first, discarded, last},
+                                       {make_mapping(input, 0), make_library_mapping(input, lost_start), last_mapping}),
+            1);
+
+  // Another input's abort is no loss, whether the predecessor is listed or has expired.
+  const InputMapping other_mapping = make_library_mapping(generate_capture(2), 0);
+  EXPECT_FALSE(find_incomplete_generation({make_generation(0, input, 0, lost_end + 5), discarded, last},
+                                          {make_mapping(input, 0), other_mapping, last_mapping}));
+  EXPECT_FALSE(find_incomplete_generation({discarded, last}, {other_mapping, last_mapping}));
+  // A rerun has sent the discarded part again.
+  EXPECT_FALSE(find_incomplete_generation({discarded, last, make_generation(3, input, 0, lost_end)},
+                                          {make_library_mapping(input, 0), last_mapping, make_mapping(input, 0)}));
 }
 
 TEST(PrefixVerifier, LongestGenerationListFitsIntoAReply) {
