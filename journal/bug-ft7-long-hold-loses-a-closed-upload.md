@@ -6,10 +6,10 @@
 
 **Cause.** The hold had no limit. Linux aborts a closed socket whose peer keeps a zero window, once its probe interval has reached 120 s. By that backoff this takes 240 to 330 s; it was not measured.
 
-**Fix.** A connection waits for an earlier replay for at most 60 s.
+**Fix.** A connection waits for others for at most 120 s at a time. The first attempt bounded only the wait for a replay, at 60 s, which left [GT4](bug-gt4-waits-for-uploads-add-up.md).
 
 **Cost.** The two are then interleaved, as in 0.2.0, which splits flows and gives a notice. That is better than a loss. Avoiding both needs a second spool for held connections, which was not tried.
 
-**Open.** A spool that stays full for that long has the same effect, in 0.2.0 too. So has the wait for 16 MiB of the same address's previous upload, below about 600 kb/s. The tap has no space for those bytes.
+**Open.** A spool that stays full for that long has the same effect, in 0.2.0 too. So can one round of reads over hundreds of connections on a slow link. The tap has no space for those bytes.
 
 **Tests.** `test_upload_is_read_before_its_sender_would_discard_it` fails without the fix. `test_long_replay_beside_a_later_upload_splits_no_flow` and `test_closed_upload_outlasts_a_full_spool` are expected to fail.

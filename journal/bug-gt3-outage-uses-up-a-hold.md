@@ -1,4 +1,4 @@
-# GT3: an outage uses up the 60 s of a hold (open)
+# GT3: an outage uses up the time limit of a hold (open)
 
 **Found by** a model tester. It is a cost of [FT7's fix](bug-ft7-long-hold-loses-a-closed-upload.md); 0.2.0 has it too.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The limit of a hold includes waits for space.
 
-**Not changed.** The sender's kernel counts those waits too. Excluding them would bring FT7's loss back for a tap whose link is slower than the replay, and a loss is worse.
+**Narrowed.** The limit was 60 s and is now 120 s. The sender's kernel counts those waits too. Excluding them would bring FT7's loss back for a tap whose link is slower than the replay, and a loss is worse.
 
 **Test.** `test_long_replay_beside_a_later_upload_splits_no_flow` is expected to fail at the same limit. It has no outage.

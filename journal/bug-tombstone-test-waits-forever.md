@@ -6,4 +6,4 @@
 
 **Cause.** A node estimates its tombstones' share of the log from the partitions that it leads, and it was at 102% of the limit. A change of one primary in 32 moves that estimate by 3%. The cluster had made such a change; that it was the cause is inferred, not traced. The product lost nothing.
 
-**Fix.** The test sends live streams until one gets the busy reply, and requires the others to be stored.
+**Fix.** If ingress accepts the live stream, the test requires it to be stored, and repeats the step once with another refused name. A first version allowed 39 such streams, which a model tester found weaker.

@@ -20,7 +20,7 @@ constexpr Duration kMaxActiveIdleTime = 2s;
 /// A capture whose first packet precedes its connection by more than this is an upload.
 constexpr Duration kMaxLiveStartDelay = 2s;
 /// Well below the four minutes after which Linux can discard the unsent bytes of a closed connection without a window.
-constexpr Duration kMaxReplayHoldTime = 60s;
+constexpr Duration kMaxHoldTime = 120s;
 
 bool is_readable(int descriptor) {
   pollfd request{.fd = descriptor, .events = POLLIN};
@@ -146,10 +146,12 @@ void StreamSet::update_holds() {
     const bool is_current = stream.has_spooled_packet ? stream.capture.is_current() : stream.is_live;
     const bool is_ahead = !is_current && *stream.packet_time - kMaxPacketTimeDifference >
                                              (stream.is_live ? earliest_live_backlog_time : earliest_replay_time);
-    stream.hold_deadline = is_ahead ? std::min(stream.hold_deadline, now + kMaxReplayHoldTime) : TimePoint::max();
-    bool is_held = may_hold && is_ahead && now < stream.hold_deadline;
-    if (Stream* predecessor = may_hold && !is_held ? find_predecessor(stream, now) : nullptr) {
-      (stream.is_upload ? predecessor->is_awaited : predecessor->is_awaited_by_live_stream) = is_held = true;
+    Stream* const predecessor = is_ahead ? nullptr : find_predecessor(stream, now);
+    const bool needs_hold = is_ahead || predecessor != nullptr;
+    stream.hold_deadline = needs_hold ? std::min(stream.hold_deadline, now + kMaxHoldTime) : TimePoint::max();
+    const bool is_held = may_hold && needs_hold && now < stream.hold_deadline;
+    if (is_held && predecessor != nullptr) {
+      (stream.is_upload ? predecessor->is_awaited : predecessor->is_awaited_by_live_stream) = true;
     }
     if (std::exchange(stream.is_held, is_held)) {
       stream.release_time = stream.read_time = stream.first_read_time = now;

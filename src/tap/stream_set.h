@@ -47,7 +47,7 @@ class StreamSet {
     /// A packet was current when it was read. It stays set, because the tap's own waits make later packets old.
     bool is_live = false;
     bool is_held = false;
-    /// Ends its wait for an earlier replay.
+    /// Ends its consecutive waits for other streams.
     TimePoint hold_deadline = TimePoint::max();
     /// The end of its last hold.
     std::optional<TimePoint> release_time{};

@@ -154,7 +154,7 @@ def test_long_replay_beside_a_later_upload_splits_no_flow(cluster: Cluster) -> N
 
 @pytest.mark.parametrize(
     "sender_timeout_ms",
-    [0, pytest.param(500, marks=pytest.mark.xfail(strict=True, reason="the tap has no space for its bytes"))],
+    [0, pytest.param(500, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tap has no space"))],
 )
 def test_closed_upload_outlasts_a_full_spool(cluster: Cluster, tmp_path: Path, sender_timeout_ms: int) -> None:
     """A short TCP_USER_TIMEOUT stands in for the minutes that the sender's kernel waits by default."""

@@ -78,18 +78,26 @@ def test_stream_list_has_more_finished_streams_than_one_page(start_cluster, tmp_
     assert names == sorted(f"s{batch}-{index}" for batch in range(12) for index in range(2000))
 
 
-def send_live_streams_until_busy(cluster, capture):
-    """Returns how many were accepted: each node has its own estimate of the limit, which a partition's move changes."""
-    for live_count in range(40):
-        tap = cluster.start("send", "--stream", f"live{live_count}", "-", stdin=subprocess.PIPE, stderr=subprocess.PIPE)
-        tap.stdin.write(capture)
+def check_live_stream_gets_busy_reply(cluster, path):
+    """Uses a name whose file was just refused. Returns the number of streams that ingress has accepted meanwhile.
+
+    A partition's move changes a node's estimate of the limit, so one such live stream may be accepted.
+    """
+    live_count = 0
+    for index in range(40):
+        arguments = ("send", "--stream", f"live{index}")
+        if cluster.run(*arguments, path, check=False).returncode == 0:
+            continue
+        tap = cluster.start(*arguments, "-", stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+        tap.stdin.write(path.read_bytes())
         tap.stdin.close()
         if any(b"ingress is busy: the ingress log is full of the tombstones" in line for line in tap.stderr):
             tap.kill()
             tap.wait()
-            return live_count
-        assert tap.wait() == 0
-    raise AssertionError("no live stream got a busy reply")
+            return index
+        live_count += 1
+        assert (tap.wait(), live_count) == (0, 1)
+    raise AssertionError("no file was refused")
 
 
 def test_oldest_tombstones_make_room_for_new_streams(start_cluster, tmp_path):
@@ -111,14 +119,14 @@ def test_oldest_tombstones_make_room_for_new_streams(start_cluster, tmp_path):
             break
     assert refusal.returncode != 0 and "raise log.limit_bytes" in refusal.stderr
     assert any("tombstones" in problem for problem in cluster.get_status()["problems"])
-    live_count = send_live_streams_until_busy(cluster, (tmp_path / "capture").read_bytes())
+    extra_count = check_live_stream_gets_busy_reply(cluster, tmp_path / "capture")
     cluster.kill("ingress-0", "ingress-1")
     for path in cluster.directory.glob("config/ingress-*.toml"):
         path.write_text(path.read_text().replace(str(8 * MIB), str(16 * MIB)))
     cluster.up()
     cluster.run("send", "s0-0", *(path.name for path in paths), cwd=tmp_path)
     wait_until(lambda: sum_role_field(cluster, "ingress", "stream_count") == 0, "every stream has finished")
-    assert sum_role_field(cluster, "sink", "stored_stream_count") == batch_count * 2000 + live_count
+    assert sum_role_field(cluster, "sink", "stored_stream_count") == batch_count * 2000 + extra_count
 
 
 def test_streams_whose_state_grows_together_stay_near_the_state_limit(start_cluster, tmp_path):

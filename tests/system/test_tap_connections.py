@@ -292,7 +292,7 @@ def test_full_file_system_does_not_end_the_hold_of_a_later_replay(cluster: Clust
     assert tap.stderr is not None
     with open_connection(cluster) as earlier, open_connection_from_another_host(cluster) as later:
         earlier.sendall(PCAP_HEADER + build_padding(10**9, 300) + build_record("earlier", 10**9))  # Five reads.
-        assert b"as space becomes free" in tap.stderr.readline()
+        assert any(b"as space becomes free" in line for line in tap.stderr)
         later.sendall(PCAP_HEADER + build_record("later", 10**9 + 3600))
     time.sleep(3)  # Longer than a connection without input holds another.
     faults.clear_fault()
@@ -329,16 +329,16 @@ def test_kill_does_not_confirm_compressed_bytes_that_wait_for_the_spool(cluster:
 def send_upload_during_a_long_replay(cluster: Cluster) -> None:
     """Linux discards a closed connection's unsent bytes after four minutes or more without a window."""
     tap = start_listener(cluster)
-    with open_connection(cluster) as replay, open_connection_from_another_host(cluster) as upload:
+    with open_connection(cluster) as replay, open_connection(cluster) as upload:
         replay.sendall(PCAP_HEADER + build_record("replay", 10**9))
         upload.sendall(PCAP_HEADER + build_record("upload", 10**9 + 3600))
         upload.shutdown(socket.SHUT_WR)
-        for offset_s in range(1, 1000):
+        for offset_s in range(1, 1500):
             if select.select([upload], [], [], 0.1)[0]:
                 break
             replay.sendall(build_record("replay", 10**9 + offset_s))
         else:
-            pytest.fail("the tap has not closed the upload during 100 s of the replay")
+            pytest.fail("the tap has not closed the upload during 150 s of the replay")
         replay.sendall(build_record("replay", 10**9 + offset_s))
     tap.terminate()
     tap.wait(TIMEOUT_S)
