@@ -68,10 +68,12 @@ def parse_lines(text: str) -> list[dict[str, Any]]:
 
 
 def is_process_running(pid: int) -> bool:
+    """The other threads of a zombie can still hold its sockets and the lock of its data directory."""
     try:
-        return "\nState:\tZ" not in Path(f"/proc/{pid}/status").read_text()
+        status = Path(f"/proc/{pid}/status").read_text()
     except (FileNotFoundError, ProcessLookupError):
         return False
+    return "\nState:\tZ" not in status or "\nThreads:\t1\n" not in status
 
 
 class Cluster:

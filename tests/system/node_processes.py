@@ -2,19 +2,17 @@
 
 import shutil
 import subprocess
-from glob import glob
 
-from conftest import PROGRAM, Cluster, wait_until
+from conftest import PROGRAM, Cluster, is_process_running, wait_until
 
 
-def wait_for_last_thread(node: dict) -> None:
-    """The other threads of a zombie can still hold its sockets and the lock of its data directory."""
-    wait_until(lambda: len(glob(f"/proc/{node['pid']}/task/*")) <= 1, f"{node['name']} has no threads left")
+def wait_for_exit(node: dict) -> None:
+    wait_until(lambda: not is_process_running(node["pid"]), f"{node['name']} has exited")
 
 
 def start_node(cluster: Cluster, name: str, *settings: str) -> subprocess.Popen:
     """Each of `settings` is KEY=VALUE. The node is killed at the end of the test."""
-    wait_for_last_thread(cluster.get_node(name))
+    wait_for_exit(cluster.get_node(name))
     command = [PROGRAM, "node", "run", "--config", cluster.directory / f"config/{name}.toml"]
     with (cluster.directory / f"logs/{name}.log").open("a") as log:
         process = subprocess.Popen(command + [f"--set={setting}" for setting in settings], stderr=log)
@@ -25,7 +23,7 @@ def start_node(cluster: Cluster, name: str, *settings: str) -> subprocess.Popen:
 def start_single_member_etcd(cluster: Cluster, name: str) -> None:
     """Starts that member as an etcd cluster of its own, and waits until it serves."""
     member = cluster.get_node(name)
-    wait_for_last_thread(member)
+    wait_for_exit(member)
     options = {"name": name, "data-dir": member["data_directory"], "initial-cluster": f"{name}={member['peer_url']}"}
     options |= dict.fromkeys(("listen-client-urls", "advertise-client-urls"), member["admin_url"])
     options |= dict.fromkeys(("listen-peer-urls", "initial-advertise-peer-urls"), member["peer_url"])
