@@ -99,8 +99,12 @@ std::string_view LogAdmission::check_new_stream(const std::string& tenant, Parti
     max_percent = kMaxSmallTenantUsePercent;
   }
   // A stream's record frees nothing, so it must leave each backup the reserve for entries that do.
+  const LogUsage fullest = log_.get_usage(partition);
+  const bool is_small = max_percent == kMaxSmallTenantUsePercent &&
+                        (usage == tenants_.end() ||
+                         usage->second->retained_bytes <= fullest.capacity_bytes / kCapacityPerNegligibleBacklog);
   if (get_own_usage(log_).exceeds_percent(max_percent) ||
-      log_.get_usage(partition).exceeds_percent(std::max(max_percent, kMaxNewStreamUsePercent))) {
+      fullest.exceeds_percent(is_small ? kMaxSmallTenantUsePercent : kMaxNewStreamUsePercent)) {
     return kLogFullReason;
   }
   if (selector_.is_pipeline_full()) {

@@ -205,10 +205,10 @@ TEST_P(RestartedHolderTest, UnreachableHolderIsReportedBeforeTheNextFailure) {
 
 INSTANTIATE_TEST_SUITE_P(Roles, RestartedHolderTest, testing::Values("ingress", "sink"));
 
-/// The parameter is a role, whose node 2 fails after outages of the path between its nodes 0 and 1.
+/// The parameter is a role, whose node 2 or its path to node 0 fails after outages of the path between nodes 0 and 1.
 class RepairedPathTest : public ScriptedClusterTest, public testing::WithParamInterface<std::string> {
  protected:
-  void fail_node_after_outages(int outage_count) {
+  void fail_node_after_outages(int outage_count, bool fails_only_path = false) {
     schedule_.partition_count = 64;
     for (int index = 0; index < 12; ++index) {
       add_stream(240, 1000, 250ms, index * 20ms);
@@ -226,7 +226,11 @@ class RepairedPathTest : public ScriptedClusterTest, public testing::WithParamIn
     simulation_.run_for(2s);
     ASSERT_TRUE(is_status_healthy(execute_request("status").body));
     ASSERT_TRUE(cluster_->is_fully_replicated(GetParam()));
-    cluster_->get_node(GetParam() + "-2").stop(false);
+    if (fails_only_path) {
+      simulation_.get_fabric().set_partitioned(GetParam() + "-0", GetParam() + "-2", true);
+    } else {
+      cluster_->get_node(GetParam() + "-2").stop(false);
+    }
     ASSERT_TRUE(wait_for_all_results(120s));
   }
 
@@ -249,7 +253,20 @@ TEST_P(RepairedPathTest, FailureAfterTwoOutagesOfAPathKeepsTheStallLimit) {
   EXPECT_LE(history_->get_max_stall(), 10s);
 }
 
+TEST_P(RepairedPathTest, PathFailureWithoutAnOutageKeepsTheStallLimit) {
+  ASSERT_NO_FATAL_FAILURE(fail_node_after_outages(0, true));
+  EXPECT_LE(history_->get_max_stall(), 10s);
+}
+
+using RepairedPathKnownIssue = RepairedPathTest;
+
+TEST_P(RepairedPathKnownIssue, PathFailureAfterTwoOutagesOfAnotherKeepsTheStallLimit) {
+  ASSERT_NO_FATAL_FAILURE(fail_node_after_outages(2, true));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(history_->get_max_stall(), 10s), "get_max_stall");
+}
+
 INSTANTIATE_TEST_SUITE_P(Roles, RepairedPathTest, testing::Values("ingress", "sink"));
+INSTANTIATE_TEST_SUITE_P(Roles, RepairedPathKnownIssue, testing::Values("ingress", "sink"));
 
 using StagePartitionTest = RolePartitionTest;
 

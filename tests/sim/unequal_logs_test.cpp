@@ -34,5 +34,9 @@ TEST_F(UnequalLogsTest, NewStreamsLeaveAnotherTenantSpaceInASmallerBackup) {
   EXPECT_TRUE(run_streams(4));
 }
 
+TEST_F(UnequalLogsTest, TenantThatIsSmallOnlyForThePrimaryLeavesAnotherSpace) {
+  EXPECT_TRUE(run_streams(128));
+}
+
 }  // namespace
 }  // namespace eagerpipe::sim

@@ -28,6 +28,7 @@ from test_tap_connections import (
     open_connection,
     send_after_an_empty_connection,
     send_backlog_and_live_packet,
+    send_live_backlogs,
     send_overlapping_uploads,
     send_upload_during_a_long_replay,
     start_listener,
@@ -144,6 +145,11 @@ def test_replay_beside_a_live_connection_splits_no_flow(cluster: Cluster) -> Non
     tap.terminate()
     tap.wait(TIMEOUT_S)
     assert len(cluster.read_results(1, "--event-type", "flow")) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read is spooled whole")
+def test_live_backlog_within_one_read_is_in_time_order(cluster: Cluster) -> None:
+    check_ordered_delivery(cluster, send_live_backlogs(cluster, later_packet_count=1))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a longer hold would lose the upload")

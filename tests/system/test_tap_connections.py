@@ -264,8 +264,8 @@ def test_kill_does_not_confirm_an_upload_whose_end_has_not_arrived(cluster: Clus
             upload.recv(1)
 
 
-def test_backlogs_of_live_senders_are_read_in_time_order(cluster: Cluster) -> None:
-    """Future packet times stand in for a backlog: neither is current."""
+def send_live_backlogs(cluster: Cluster, later_packet_count: int) -> list[str]:
+    """Future packet times stand in for a backlog: neither is current. Returns the queries in time order."""
     tap = start_listener(cluster, "--spool-bytes", 1 << 19)
     with open_connection(cluster) as earlier, open_connection(cluster) as later:
         for connection, name in ((earlier, "first"), (later, "second")):
@@ -274,11 +274,15 @@ def test_backlogs_of_live_senders_are_read_in_time_order(cluster: Cluster) -> No
         tap.send_signal(signal.SIGSTOP)
         wait_until_stopped(tap.pid)
         earlier.sendall(build_padding(time_s + 1000, 300) + build_record("earlier", time_s + 1000))  # Five reads.
-        later.sendall(build_padding(time_s + 2000, 100) + build_record("later", time_s + 2000))  # Two reads.
+        later.sendall(build_padding(time_s + 2000, later_packet_count) + build_record("later", time_s + 2000))
     tap.send_signal(signal.SIGCONT)
     tap.terminate()
     assert tap.wait(TIMEOUT_S) == 0
-    check_ordered_delivery(cluster, ["first", "second", "earlier", "later"])
+    return ["first", "second", "earlier", "later"]
+
+
+def test_backlogs_of_live_senders_are_read_in_time_order(cluster: Cluster) -> None:
+    check_ordered_delivery(cluster, send_live_backlogs(cluster, later_packet_count=100))
 
 
 def start_listener_on_a_full_file_system(cluster: Cluster, tmp_path: Path) -> tuple[Tap, FileFaults]:
