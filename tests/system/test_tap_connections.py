@@ -273,6 +273,7 @@ def send_live_backlogs(cluster: Cluster, later_packet_count: int) -> list[str]:
             wait_for_query(cluster, name)
         tap.send_signal(signal.SIGSTOP)
         wait_until_stopped(tap.pid)
+        earlier.settimeout(TIMEOUT_S)
         earlier.sendall(build_padding(time_s + 1000, 300) + build_record("earlier", time_s + 1000))  # Five reads.
         later.sendall(build_padding(time_s + 2000, later_packet_count) + build_record("later", time_s + 2000))
     tap.send_signal(signal.SIGCONT)
