@@ -63,7 +63,7 @@ class ExpiringTable {
 
   /// Erases expired entries once in a while. If more than `max_size` remain, evicts the oldest down to three quarters
   /// of it, and returns their number. An entry expires after `convert_lifetime(lifetime_s)`, but a full table does not
-  /// extend a lifetime, which could evict other entries.
+  /// extend a lifetime, which could evict other entries. It evicts none if erasing extended ones ends the overflow.
   template <class Converter = std::identity>
   size_t enforce_limits(uint32_t now_s, size_t max_size, const Converter& convert_lifetime = {}) {
     const bool is_full = entries_.size() > max_size;
@@ -76,13 +76,17 @@ class ExpiringTable {
     // One wrong timestamp must not erase everything, so after a jump an entry also survives by the previous time.
     const uint32_t other_s = is_full || Entry{last_sweep_s_, kMinJumpS}.is_live(now_s) ? now_s : last_sweep_s_;
     last_sweep_s_ = now_s;
+    bool has_erased_extended_entry = false;
     absl::erase_if(entries_, [&](const auto& pair) {
       const uint32_t lifetime_s = convert_lifetime(pair.second.lifetime_s);
       const Entry entry{pair.second.start_s, is_full ? std::min(lifetime_s, pair.second.lifetime_s) : lifetime_s};
-      return !entry.is_live(now_s) && !entry.is_live(other_s);
+      const bool is_expired = !entry.is_live(now_s) && !entry.is_live(other_s);
+      has_erased_extended_entry |= is_expired && Entry{entry.start_s, lifetime_s}.is_live(now_s);
+      return is_expired;
     });
     const size_t target_size = max_size / 4 * 3;
-    const size_t evicted_count = is_full && entries_.size() > target_size ? entries_.size() - target_size : 0;
+    const bool must_evict = is_full && entries_.size() > (has_erased_extended_entry ? max_size : target_size);
+    const size_t evicted_count = must_evict ? entries_.size() - target_size : 0;
     if (evicted_count > 0) {
       evict_oldest(evicted_count, now_s);
     } else if (entries_.size() < entries_.capacity() / 4 + 1) {

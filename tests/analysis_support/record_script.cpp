@@ -107,6 +107,11 @@ Events AnalysisPipeline::run_chunks(std::vector<testing::TestChunk> chunks) {
 
 Events run_with_settings_change(const RecordScript& script, size_t switch_index, const AnalysisSettings& old_settings,
                                 const AnalysisSettings& new_settings) {
+  return run_with_settings_versions(script, {{0, old_settings}, {switch_index, new_settings}});
+}
+
+Events run_with_settings_versions(const RecordScript& script,
+                                  const std::vector<std::pair<size_t, AnalysisSettings>>& versions) {
   std::vector<testing::TestChunk> chunks = script.make_chunks(script.get_records().size());
   std::array<Bytes, 3> snapshots;
   const auto run_chunks = [&snapshots](const AnalysisSettings& settings, std::span<testing::TestChunk> range) {
@@ -119,8 +124,11 @@ Events run_with_settings_change(const RecordScript& script, size_t switch_index,
       snapshots.at(index) = driver.take_snapshot();
     }
   };
-  run_chunks(old_settings, std::span(chunks).first(switch_index));
-  run_chunks(new_settings, std::span(chunks).subspan(switch_index));
+  for (size_t index = 0; index < versions.size(); ++index) {
+    const auto& [start_index, settings] = versions[index];
+    const size_t end_index = index + 1 < versions.size() ? versions[index + 1].first : chunks.size();
+    run_chunks(settings, std::span(chunks).subspan(start_index, end_index - start_index));
+  }
   return parse_events(chunks);
 }
 

@@ -72,6 +72,10 @@ class AnalysisPipeline {
 Events run_with_settings_change(const RecordScript& script, size_t switch_index, const AnalysisSettings& old_settings,
                                 const AnalysisSettings& new_settings);
 
+/// Like run_with_settings_change, with the settings by the index of their first record. The first index must be 0.
+Events run_with_settings_versions(const RecordScript& script,
+                                  const std::vector<std::pair<size_t, AnalysisSettings>>& versions);
+
 Events parse_events(const std::vector<testing::TestChunk>& results);
 
 /// Removes what depends on where chunks were cut.

@@ -154,32 +154,58 @@ TEST(Rules, ApplyALoweredSuppressionToEarlierAlerts) {
   EXPECT_THAT(list_alert_times(500, 10, {9, 10, 19, 20}), ::testing::ElementsAre(0, 10, 20));
 }
 
-TEST(Rules, EvictNoOtherSuppressionWhenOneIsLowered) {
-  const auto make_analysis_settings = [](int suppress_s) {
-    nlohmann::json settings = make_settings(
-        kAlertHead + "when.dest_port = 80\nsuppress_s = 86400\n[[alert]]\nsignature_id = 2\nsignature = 'frequent'\n" +
-        "when.dest_port = 81\nsuppress_by = ['src_port']\nsuppress_s = " + std::to_string(suppress_s));
-    settings["max_suppression_entries"] = 100;
-    return AnalysisSettings{.classification = settings};
-  };
+/// Rule 1 matches port 80 and rule 2 port 81. Each source port has its own entry in a table of `max_entry_count`.
+AnalysisSettings make_two_rule_settings(int first_suppress_s, int second_suppress_s, int max_entry_count) {
+  const std::string suppression = "suppress_by = ['src_port']\nsuppress_s = ";
+  nlohmann::json settings =
+      make_settings(kAlertHead + "when.dest_port = 80\n" + suppression + std::to_string(first_suppress_s) +
+                    "\n[[alert]]\nsignature_id = 2\nsignature = 'frequent'\nwhen.dest_port = 81\n" + suppression +
+                    std::to_string(second_suppress_s));
+  settings["max_suppression_entries"] = max_entry_count;
+  return {.classification = settings};
+}
+
+void add_flow(RecordScript& script, uint16_t server_port, int client_port) {
+  script.end_flow(script.start_flow(make_identity(kTcp, server_port, "10.0.0.1", "198.51.100.1", client_port)));
+}
+
+/// Adds a new key of rule 2 in each second.
+void add_frequent_matches(RecordScript& script, int start_s, int end_s) {
+  for (int time_s = start_s; time_s < end_s; ++time_s) {
+    script.advance_time(1);
+    add_flow(script, 81, 10000 + time_s);
+  }
+}
+
+ptrdiff_t count_alerts(const Events& events, int signature_id) {
+  return std::ranges::count(collect_values(events, "alert", "/alert/signature_id").get<std::vector<int>>(),
+                            signature_id);
+}
+
+/// Rule 1 has `key_count` keys, and its first matches again at the end. Rule 2 goes from 60 to 30 s after 115 s.
+void expect_no_eviction_after_lowering(int key_count, int max_entry_count) {
   RecordScript script;
-  const auto add_frequent_matches = [&script](int start_s, int end_s) {
-    for (int time_s = start_s; time_s < end_s; ++time_s) {
-      script.advance_time(1);
-      script.end_flow(script.start_flow(make_identity(kTcp, 81, "10.0.0.1", "198.51.100.1", 10000 + time_s)));
-    }
-  };
-  script.end_flow(script.start_flow(make_identity(kTcp, 80)));
-  add_frequent_matches(0, 115);
+  for (int index = 0; index < key_count; ++index) {
+    add_flow(script, 80, 10000 + index);
+  }
+  add_frequent_matches(script, 0, 115);
   const size_t switch_index = script.get_records().size();
-  add_frequent_matches(115, 240);
-  script.end_flow(script.start_flow(make_identity(kTcp, 80)));
+  add_frequent_matches(script, 115, 240);
+  add_flow(script, 80, 10000);
   const Events events =
-      run_with_settings_change(script, switch_index, make_analysis_settings(60), make_analysis_settings(30));
-  const auto signature_ids = collect_values(events, "alert", "/alert/signature_id").get<std::vector<int>>();
-  EXPECT_EQ(std::ranges::count(signature_ids, 1), 1);
-  EXPECT_EQ(std::ranges::count(signature_ids, 2), 240);
+      run_with_settings_change(script, switch_index, make_two_rule_settings(86400, 60, max_entry_count),
+                               make_two_rule_settings(86400, 30, max_entry_count));
+  EXPECT_EQ(count_alerts(events, 1), key_count);
+  EXPECT_EQ(count_alerts(events, 2), 240);
   EXPECT_THAT(select_events(events, "anomaly"), ::testing::IsEmpty());
+}
+
+TEST(Rules, EvictNoOtherSuppressionWhenOneIsLowered) {
+  expect_no_eviction_after_lowering(1, 100);
+}
+
+TEST(Rules, EvictNothingFromANearlyFullTableWhenASuppressionIsLowered) {
+  expect_no_eviction_after_lowering(550, 700);
 }
 
 TEST(Rules, ApplyARaisedSuppressionToEarlierAlerts) {
@@ -191,6 +217,31 @@ TEST(Rules, ApplyARaisedSuppressionToEarlierAlerts) {
 TEST(KnownIssue, SuppressionThatIsRaisedFromASharedValueOutlastsASweep) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_alert_times(600, 1000, {999, 1000}), ::testing::ElementsAre(0, 1000)),
                           "{ 0, 999 }");
+}
+
+/// Rule 1 matches at 0 and 400 s, and is raised from 200 to 86400 s. A later version gives rule 2 `second_suppress_s`.
+ptrdiff_t count_alerts_of_raised_rule(int second_suppress_s) {
+  RecordScript script;
+  add_flow(script, 80, 10000);
+  const size_t raise_index = script.get_records().size();
+  add_frequent_matches(script, 0, 115);
+  const size_t reuse_index = script.get_records().size();
+  add_frequent_matches(script, 115, 400);
+  add_flow(script, 80, 10000);
+  return count_alerts(
+      run_with_settings_versions(script, {{0, make_two_rule_settings(200, 10, 1000)},
+                                          {raise_index, make_two_rule_settings(86400, 10, 1000)},
+                                          {reuse_index, make_two_rule_settings(86400, second_suppress_s, 1000)}}),
+      1);
+}
+
+TEST(Rules, KeepARaisedSuppressionThroughALaterChange) {
+  EXPECT_EQ(count_alerts_of_raised_rule(201), 1);
+}
+
+// The test above is the control.
+TEST(KnownIssue, RaisedSuppressionOutlastsAReuseOfItsOldValue) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_alerts_of_raised_rule(200), 1), "Which is: 2");
 }
 
 TEST(Rules, AcceptAByteOrderMarkAndCrlf) {
