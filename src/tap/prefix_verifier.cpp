@@ -169,8 +169,10 @@ void PrefixVerifier::compare_candidates(const InputChunk& fragment) {
     }
     const uint64_t checksum = fragment.compute_checksum_at(offset);
     const uint64_t accepted_checksum = generations_[index].position.stream_checksum;
-    if (accepted_checksum == checksum || accepted_checksum == add_drop_to_checksum(checksum) ||
-        (continuation_ && accepted_checksum == continuation_->advance_to(fragment, offset).checksum)) {
+    if (accepted_checksum == checksum || accepted_checksum == add_drop_to_checksum(checksum)) {
+      record_match(fragment, index, offset);
+    } else if (continuation_ && accepted_checksum == continuation_->advance_to(fragment, offset).checksum) {
+      generations_[index].continuation_offset = match_.record_offset;
       record_match(fragment, index, offset);
     }
   }
@@ -418,19 +420,25 @@ std::optional<uint32_t> PrefixVerifier::find_incomplete_generation(uint64_t know
       matches.push_back(&generation);
     }
   }
+  const auto find_missing_offset = [&](uint64_t offset) {
+    offset = std::max(offset, known_offset);
+    const auto has_byte = [&](const Generation* other) {
+      return other->get_start_offset() <= offset && offset < *other->match_offset;
+    };
+    for (auto other = matches.begin(); (other = std::ranges::find_if(matches, has_byte)) != matches.end();) {
+      offset = *(*other)->match_offset;
+    }
+    return offset;
+  };
   for (const Generation* generation : matches) {
     const InputMapping mapping = generation->get_mapping();
     const uint64_t end_offset = std::max(*generation->match_offset, mapping.start_offset);
-    const auto has_byte = [&](uint64_t offset) {
-      return offset < known_offset || std::ranges::any_of(matches, [&](const Generation* other) {
-               return other->get_mapping().start_offset <= offset && offset < *other->match_offset;
-             });
-    };
     // An abort can end a generation before its gap.
     const bool has_gap = mapping.has_gap && end_offset == generation->position.byte_count + mapping.offset_difference;
     const std::optional<uint64_t> loss_offset = find_loss_offset(*generation);
-    const bool has_lost_end = loss_offset && *loss_offset < match_.record_offset && !has_byte(*loss_offset);
-    const bool has_lost_start = has_lost_predecessor(*generation) && !has_byte(mapping.start_offset - 1);
+    const bool has_lost_end = loss_offset && find_missing_offset(*loss_offset) < match_.record_offset;
+    const bool has_lost_start =
+        has_lost_predecessor(*generation) && find_missing_offset(mapping.start_offset - 1) < mapping.start_offset;
     if (has_gap || has_lost_end || has_lost_start) {
       return generation->generation;
     }

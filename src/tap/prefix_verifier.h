@@ -122,12 +122,15 @@ class PrefixVerifier {
     bool has_other_start = false;
     /// Where it ends in the input.
     std::optional<uint64_t> match_offset;
+    /// Where it starts in the input, if it has matched as a library's continuation.
+    std::optional<uint64_t> continuation_offset;
     /// The highest of its candidates so far.
     uint64_t max_end_offset = 0;
     /// It cannot end after the last fragment.
     bool is_excluded = false;
 
     InputMapping get_mapping() const { return hint ? hint->mapping : InputMapping{}; }
+    uint64_t get_start_offset() const { return continuation_offset.value_or(get_mapping().start_offset); }
   };
 
   /// The Python client computes the checksum of a generation from that one's own bytes, including its preamble.

@@ -131,7 +131,12 @@ def test_rerun_reports_a_pending_abort_between_generations(cluster: Cluster, tmp
 
 @pytest.mark.parametrize(
     "is_library",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="it may continue any later packet"))],
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may continue any packet")
+        ),
+    ],
 )
 def test_full_spool_does_not_wait_for_an_unrelated_abort(cluster: Cluster, tmp_path: Path, is_library: bool) -> None:
     names = make_names("query", 5000)
@@ -170,3 +175,59 @@ def test_generation_list_omits_what_a_pending_abort_can_discard(cluster: Cluster
         send_with_python(cluster, NAMES)
     cluster.up()
     check_delivery_after_abort(cluster, NAMES + OTHER_NAMES)
+
+
+def discard_middle_generation(cluster: Cluster, path: Path, names: list[str], has_python_extension: bool) -> None:
+    """An abort discards packets 200 to 500 of the 1,000 that `send` has sent."""
+    assert send_prefix(cluster, path, names[:200]) == 0
+    check_delivery(cluster, names[:200])
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("decode")))
+    assert [send_prefix(cluster, path, names[:count]) for count in (500, 1000)] == [0, 0]
+    if has_python_extension:
+        eagerpipe.send_file(eagerpipe.Cluster(cluster.directory), path.name, io.BytesIO(build_capture(names)))
+    cluster.run("stream", "abort", path.name, "--generation", 1)
+    cluster.up()
+    assert names[499] not in read_delivery(cluster).counts
+
+
+def send_prefix(cluster: Cluster, path: Path, names: list[str]) -> int:
+    path.write_bytes(build_capture(names))
+    return cluster.run("send", path, check=False).returncode
+
+
+@pytest.mark.parametrize(
+    ("copy_count", "has_python_extension", "exit_code"),
+    [
+        (0, False, ExitCode.UNAVAILABLE),
+        (300, False, ExitCode.UNAVAILABLE),
+        (0, True, ExitCode.UNAVAILABLE),
+        (500, False, 0),
+    ],
+)
+def test_rerun_reports_a_discarded_generation_unless_a_copy_has_all_of_it(
+    cluster: Cluster, tmp_path: Path, copy_count: int, has_python_extension: bool, exit_code: int
+) -> None:
+    names, path = make_names("query", 1500), tmp_path / "name"
+    discard_middle_generation(cluster, path, names, has_python_extension)
+    if not has_python_extension:
+        assert send_prefix(cluster, path, names[:copy_count]) == 0
+    assert send_prefix(cluster, path, names) == exit_code
+    assert read_delivery(cluster).counts == dict.fromkeys(names[: max(200, copy_count)] + names[500:], 1)
+
+
+@pytest.mark.parametrize(
+    "copy_count",
+    [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy hides the loss"))],
+)
+def test_tiny_rerun_of_a_partly_refilled_loss_is_sent_or_refused(
+    cluster: Cluster, tmp_path: Path, copy_count: int
+) -> None:
+    names, path = make_names("query", 1000), tmp_path / "name"
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("decode")))
+    assert [send_prefix(cluster, path, names[:count]) for count in (40, 1000)] == [0, 0]
+    cluster.run("stream", "abort", path.name, "--generation", 0)
+    cluster.up()
+    read_delivery(cluster)
+    if copy_count:
+        send_prefix(cluster, path, names[:copy_count])
+    assert send_prefix(cluster, path, names[:40]) != 0 or read_delivery(cluster).counts[names[39]] == 1
