@@ -1,5 +1,6 @@
 """Readers neither skip nor repeat a result when their destination, their consumer or the sink has changed."""
 
+import json
 import os
 import shutil
 import signal
@@ -192,13 +193,10 @@ def test_result_larger_than_the_sinks_log_is_exported_once(start_cluster, tmp_pa
     # Another process continues the result, and no file becomes complete by its age or size.
     export_once(cluster, destination)
     exporter = cluster.start("export", "--consumer", "archive", "--to", destination, "--rotate-interval-s", 3600)
-
-    def has_last_result() -> bool:
-        result = cluster.run("results", "--event-type", "chunk", check=False)
-        assert result.returncode == 0 or "deleted some during this read" in result.stderr, result.stderr
-        return '"is_last":true' in result.stdout
-
-    wait_until(has_last_result, "the end")
+    # A full sink deletes the last result as soon as it is exported, so `results` may never show it.
+    wait_until(
+        lambda: json.loads(cluster.run("stream", "describe", path.name).stdout)["state"] == "finished", "the end"
+    )
     exporter.kill()
     exporter.wait()
     export_once(cluster, destination)
