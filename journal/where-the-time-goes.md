@@ -1,0 +1,75 @@
+# Where the time goes
+
+The first profile of the main job, at 309f80f2. No speed work has followed it yet.
+
+**This is not the full size.** That is 60 Gb/s on 200 machines, and only one was available: an idle VM with 32 AMD EPYC vCPUs. It ran all 30,000 streams, with the real stages
+and the load generator, over loopback TCP without TLS. Logs were on tmpfs, so no real disk or network interface is measured. No run lost, repeated, reordered or changed a result.
+
+## The table
+
+A and B have 32 node processes, and each ran three times; a range covers the three, and other figures are from the first. C has the 200 node processes of `rated_200`. It ran once, and is formally invalid,
+because the load generator's p99 delay was 11 ms.
+
+| | A: 10 s of the full rate | B: about the most within the latency limit | C: all 200 nodes |
+| --- | --- | --- | --- |
+| Offered | 60 Gb/s; 63.9 GB with the ramp | 18 Gb/s for 20 s | 5 Gb/s for 20 s |
+| **It took** | **30-32 s**, at 20-23 Gb/s while the load lasted | Typical chunk **38-40 ms**; slowest 1% from 59-65 ms, and from 93-123 ms for elephants | Typical chunk 129 ms; slowest 1% from 633 ms |
+| **The limit** | **10 s**, the input's duration; 7.9 s of CPU time | **1.1 ms** for a small stream's chunk, and 6 ms for an elephant's | About 1 ms |
+| Core-s/GB of the nodes and the generator; the limit is 4.0 | 9.1-10.4 | 8.2-8.5 | 48 |
+| Ingress nodes finished: half; 90%; last | 30; 31; 31 s | 21; 21; 21 s | 21; 21; 21 s |
+| Reassembly, decode, feature extraction, classification and sink, each | 31; 31; 31 s | 21; 21; 21 s | 21; 21; 21 s |
+| Bytes delivered: half; 90%; last | 12.5; 24.6; 32 s | As offered | As offered |
+| Until 90% of the nodes had finished, the 32 cores: computing | 36% | 33% | 57% |
+| Sending; receiving | 15%; 9% | 13%; 7% | 19%; 9% |
+| Log files; other kernel code | 2%; 4% | 2%; 3% | 2%; 10% |
+| Idle, or outside these processes | 35% | 43% | 4% |
+| Ingress loops: running; waiting for a core; asleep | 57%; 8%; 35% | 55%; 2%; 43% | 12%; 70%; 17% |
+| Reassembly loops | 71%; 4%; 25% | 62%; 1%; 37% | 9%; 77%; 14% |
+| The other stages' loops | 24-44%; 9-10%; 46-67% | 18-31%; 2%; 67-80% | 10-14%; 66%; 19-23% |
+| Sink loops | 44%; 11%; 45% | 43%; 2%; 54% | 15%; 69%; 16% |
+| Of the sleep, the poll batcher's; the rest is `epoll` without input | 53-92% | 87-95% | 14-91% |
+| A mean small chunk waits | 7.5 s at its tap, 0.35 s for admission and 0.17 s in links | 25 ms in links, 10 ms for backups, 4 ms for delivery and 2 ms in stages | 85 ms in links, 57 ms in stages, 47 ms for backups and 35 ms for a route |
+| Why the last were last | Waiting for others: the slowest 1% spent 21 of 22 s at their taps, 62% of it behind one ingress node | Small chunks: most waits are longer, the sink's backup by 8 ms. Elephants: 63 of 129 ms for credit or a route | Too few cores, and more work: the busiest reassembly node got 2.4 times the mean |
+
+No machine was slower than another, and there was no fault. In A and B no role's last node had more than 1.13 times its mean input.
+
+## How the limit is counted
+
+Each byte needs three TCP hops (tap to primary, and primary to backup and to reassembly), two log writes, and the analysis. Later hops carry about 2% of the bytes, and are left out.
+Each cost is the median of three runs on all 32 cores at once.
+
+| Step | Measured with | Core-s/GB |
+| --- | --- | --- |
+| A TCP hop, both ends | 16 pairs of `iperf3 -n 8G -l 256K` | 0.78 |
+| A log write | 32 `dd bs=256K conv=notrunc` over tmpfs files, less their reads of `/dev/zero` | 0.19 |
+| The analysis | 32 `eagerpipe analyze` of `generate --bytes 2GB` | 1.25 |
+
+The sum is 4.0 core-s/GB, or **64 Gb/s** on 32 cores. The analysis is today's code and no bound of the hardware; without it the limit is 94 Gb/s.
+A chunk's limit is nine hops of 0.1 ms emulated delay, plus its own time: 53 kB at 4.0 ns per byte, or for an elephant 4 MB of analysis, which overlaps its transfer.
+
+## What stands in the way
+
+The machine delivers at most 23 Gb/s, which is 2.8 times from the limit. At 22 Gb/s, 3% of the chunks already get busy replies, and one of B's runs missed the elephants' limit of 100 ms.
+
+- **CPU time per byte, mostly in user code.** In B, ingress computes for 1.5 core-s/GB, which the limit does not count at all. The four stages compute for 2.5, twice what `analyze` needs, and the generator for up to 0.9.
+  Sending, receiving and files take 3.4 against the limit's 2.7.
+- **Latency is batching.** B's loops sleep for 37 to 80% of the time, nearly all of it on purpose, and stages account for 2 of a chunk's 44 ms. [That saves CPU time](event-batching.md).
+- **A backlog drains unevenly.** After A's input ends, the nodes' busy cores fall from 22 to 10, and the last tenth of the bytes takes 7 s instead of 2. The longest time for which a stream had no result was 10, 22 and 24 s;
+  [0.2.0 has such stalls in an overload too](../docs/performance.md#capacity). Why some taps wait while cores are idle was not isolated.
+- **Many nodes cost much more per byte.** C takes 44 core-s/GB in its nodes. How much of that is a cost per node, and how much is contention for cores, needs separate machines.
+
+## Method
+
+`bench/profile_scenario.py` prints the finishing times, the loops' states and the cores by activity. A node has finished in the second in which it has received 99.9% of its bytes, so B and C show no tail.
+Loop states come from `schedstat` and `wchan` four times a second, activities from `perf` stacks at 49 Hz, and the chunks' waits from the report's `tails`. The profiler's own cost was not subtracted.
+
+```sh
+sudo unshare -m bash
+mount -t tmpfs -o huge=always,size=110g tmpfs /dev/shm
+jq '.nodes.ingress.log_limit_bytes = 3221225472 | .drain_timeout_s = 120' bench/scenarios/kinsale.json > job.json
+bench/profile_scenario.py a job.json --topology bench/topologies/kinsale.json --load-scale 6 --duration 10
+bench/profile_scenario.py b job.json --topology bench/topologies/kinsale.json --load-scale 1.8 --duration 20
+jq '.nodes.ingress.log_limit_bytes = 536870912 | .nodes.sink.log_limit_bytes = 268435456' job.json > small-logs.json
+jq '.nodes | map_values({count, worker_count: 1})' bench/scenarios/rated_200.json > nodes.json
+bench/profile_scenario.py c small-logs.json --topology nodes.json --load-scale 0.5 --duration 20
+```
