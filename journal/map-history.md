@@ -37,5 +37,5 @@ Ordering by time makes a wrong base dangerous, because the newest term always wi
 - A map message that is delayed through a whole restore and election could be saved after its node has answered the query.
   Closing that needs a durable promise on each node.
 
-The map has since got a [ballot](bug-ec4-abandoned-map-branch.md) against both, and a [lineage](bug-op3-second-map-on-empty-etcd.md),
+The map has since got a [ballot](bugs/restore/ec4-abandoned-map-branch.md) against both, and a [lineage](bugs/controller/op3-second-map-on-empty-etcd.md),
 because small versions did not keep a new map below the real one.

@@ -8,7 +8,7 @@ it, without end: 705 MB of result against 644 MB of capacity, with `send` exitin
 | --- | --- |
 | Cap a chunk's output, with an anomaly event | Rejected: it drops the flows of exactly the traffic that analysts want, and makes results depend on chunk size. |
 | Cut every result at a fixed size | Rejected: clients of 0.1.0 would see repeated sequences for results that they used to get whole. |
-| Store pieces, and join them in the sink for old clients | Rejected: the header needs the total size, and a cursor between two pieces would let the first be deleted. Built later, and reverted (bug-op17-pieces-for-old-clients.md). |
+| Store pieces, and join them in the sink for old clients | Rejected: the header needs the total size, and a cursor between two pieces would let the first be deleted. Built later, and reverted (journal/bugs/upgrade/op17-pieces-for-old-clients.md). |
 | Cut at an eighth of the capacity, and otherwise only when space is short | Chosen. The default chunk of a scan (47 MB) stays whole in a default log. An ordinary result's entry has the same 21 bytes of metadata as before. |
 
 Cuts depend on timing, so a replay skips by byte count, not by piece count. The count is valid only for the same pipeline

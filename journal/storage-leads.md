@@ -1,6 +1,6 @@
 # Leads from the storage and operator tests
 
-Model testers listed these from the code or from one run. Those that were real have [their own](bug-large-partition-never-loads.md) entries. The rest
+Model testers listed these from the code or from one run. Those that were real have [their own](bugs/storage/large-partition-never-loads.md) entries. The rest
 were judged by reading, except the last.
 
 | Lead | Finding |

@@ -5,7 +5,7 @@ doing what it says gets the data back.
 
 ## Refusals
 
-The last column says what the audit had to add. Each added test passed at once, apart from the one that [WO1](bug-wo1-refused-node-leaves-shards.md) names.
+The last column says what the audit had to add. Each added test passed at once, apart from the one that [WO1](bugs/storage/wo1-refused-node-leaves-shards.md) names.
 
 | Refusal | Its message says | Test that follows it | Added |
 | --- | --- | --- | --- |
@@ -56,13 +56,13 @@ With 12,001 flows, the first minute was enough.
 
 | Bug | State | Evidence |
 | --- | --- | --- |
-| [EC1](bug-ec1-released-entry-returns-corrupt.md) | Fixed | `ReleasedCorruptEntryDoesNotReappearAsDamage` |
-| [EC2](bug-ec2-unread-damage.md) | Narrowed and reported | Proof that the rest has no fix |
-| [EC3](bug-ec3-old-disks.md) | Narrowed | A failed attempt, and a proof for the rest |
-| [EC4](bug-ec4-abandoned-map-branch.md) | Fixed | `AbandonedMapOfALeaderWhoseClockWasAheadLosesToAcknowledgedEdits` |
-| [EC5](bug-ec5-lost-records-on-both-copies.md) | Fixed for records; whole segments need `cluster recover` | `CopiesThatHaveLostDifferentRecordsMakeOneCompleteCopy`, and a failed attempt |
-| [EC6, EE3](bug-ec6-replay-with-wrong-version.md) | Fixed | `StreamThatHasLostItsChangeOfVersionIsAbortedAndNotReplayed` |
-| [EC7, EE4](bug-ec7-delivered-stream-is-gone.md) | Fixed | `TapThatMissedItsAcknowledgmentFindsItsStreamAfterManyOthers` |
-| [EC8, EE9](bug-ec8-evicted-tombstones.md) | Fixed | `FullLogRefusesTheLargestTenantAndForgetsNoStream` |
-| [EC9](bug-ec9-recovery-brings-back-finished-stream.md) | Fixed | `test_old_ingress_disks_repeat_no_finished_stream` |
-| [EE19](bug-ee19-repeats-after-recovery.md) | Fixed, up to a [bounded state](bug-qe4-restore-repeats-ended-streams.md) | `test_running_readers_neither_repeat_nor_fail_after_a_recovery`, and a proof |
+| [EC1](bugs/storage/ec1-released-entry-returns-corrupt.md) | Fixed | `ReleasedCorruptEntryDoesNotReappearAsDamage` |
+| [EC2](bugs/storage/ec2-unread-damage.md) | Narrowed and reported | Proof that the rest has no fix |
+| [EC3](bugs/storage/ec3-old-disks.md) | Narrowed | A failed attempt, and a proof for the rest |
+| [EC4](bugs/restore/ec4-abandoned-map-branch.md) | Fixed | `AbandonedMapOfALeaderWhoseClockWasAheadLosesToAcknowledgedEdits` |
+| [EC5](bugs/storage/ec5-lost-records-on-both-copies.md) | Fixed for records; whole segments need `cluster recover` | `CopiesThatHaveLostDifferentRecordsMakeOneCompleteCopy`, and a failed attempt |
+| [EC6, EE3](bugs/restore/ec6-replay-with-wrong-version.md) | Fixed | `StreamThatHasLostItsChangeOfVersionIsAbortedAndNotReplayed` |
+| [EC7, EE4](bugs/ingress/ec7-delivered-stream-is-gone.md) | Fixed | `TapThatMissedItsAcknowledgmentFindsItsStreamAfterManyOthers` |
+| [EC8, EE9](bugs/ingress/ec8-evicted-tombstones.md) | Fixed | `FullLogRefusesTheLargestTenantAndForgetsNoStream` |
+| [EC9](bugs/restore/ec9-recovery-brings-back-finished-stream.md) | Fixed | `test_old_ingress_disks_repeat_no_finished_stream` |
+| [EE19](bugs/restore/ee19-repeats-after-recovery.md) | Fixed, up to a [bounded state](bugs/restore/qe4-restore-repeats-ended-streams.md) | `test_running_readers_neither_repeat_nor_fail_after_a_recovery`, and a proof |

@@ -1,4 +1,4 @@
-// How long a link waits without progress. See journal/bug-al4-slow-link-timeouts.md.
+// How long a link waits without progress. See journal/bugs/clients/al4-slow-link-timeouts.md.
 #pragma once
 
 #include "base/time.h"

@@ -1,0 +1,94 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and the wrong guesses. An entry describes
+the code of its time; the [manual](../README.md#documentation) describes the present one.
+
+[bugs/](bugs) has one note per bug, by subsystem: symptom, cause, fix and tests. The prefix of a file's name, such as `zt3`, is the
+identifier by which other notes cite it.
+
+## Speed and scale
+
+- [Where the time goes](where-the-time-goes.md)
+- [Capacity](capacity.md)
+- [Scale](scale.md)
+- [Figures of scale before 0.2.0](scale-before-0.2.0.md)
+- [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
+- [The data path on busy CPUs](data-path-cost.md)
+- [Handling a batch at a time](chunk-cost.md)
+- [The cost of a small chunk](event-batching.md)
+- [Finding where the slowest chunks wait](tail-tracing.md)
+- [Memory growth in long runs](memory.md)
+
+## Transport
+
+- [Eager push against store-and-forward](eager-push.md)
+- [Small sections as one message](whole-sections.md)
+- [Multi-port hashing](multi-port-hashing.md)
+- [Credit-based flow control](credit-flow-control.md)
+- [Fair scheduling](fair-scheduling.md)
+- [End-to-end payload checksums](payload-checksums.md)
+- [Carried checksums and zero-copy sends](zero-copy-sends.md)
+- [TLS on links](tls.md)
+
+## Logs and replication
+
+- [How the log uses the disk](log-storage.md)
+- [Synchronizing copies of the log](log-replication.md)
+- [Keeping and merging copies](copy-safety.md)
+- [Letting streams finish in a full ingress log](ingress-log-space.md)
+- [Sharing the sink's space](sink-space.md)
+- [Results in pieces](result-pieces.md)
+- [Audit of the refusals and the old bugs that concern stored data](stored-data-audit.md)
+- [Leads from the storage and operator tests](storage-leads.md)
+
+## Controller
+
+- [Failure detection and controller failover](controller-failover.md)
+- [The map's history after a restore of etcd](map-history.md)
+- [Partition placement and moves](partition-placement.md)
+- [Weights for ingress and sink](holder-control.md)
+- [Slow holders](slow-holders.md)
+- [Gray failures that last](gray-failures.md)
+- [Validating and pruning pipeline versions](pipeline-versions.md)
+
+## Routes and load control
+
+- [Routes, accept marks and checkpoints](routes.md)
+- [Recovery pacing](recovery.md)
+- [Admission and overload](admission.md)
+- [Node selection and stream moves](node-selection.md)
+- [Stage placement by capacity and delay](stage-load-control.md)
+- [Supervising stage calls](stage-call-supervision.md)
+
+## Analysis
+
+- [Flow state and per-packet cost of reassembly](reassembly-cost.md)
+- [Flow identity, doubtful segments and wrong timestamps](flow-identity-and-time.md)
+- [Protocol decoding and the result writer](protocol-decoding.md)
+- [Pairing HTTP messages under packet loss](http-pairing.md)
+- [What reassembly forwards](payload-forwarding.md)
+- [Payload hashing](payload-hashing.md)
+- [Host state and the default alerts](alert-rules.md)
+- [Changing what rules and models mean](rule-revisions.md)
+- [What the public captures showed](capture-corpus.md)
+
+## Taps, clients and export
+
+- [How the tap resumes, spools and retries](tap-resume.md)
+- [Each input packet once, or counted](tap-input-ledger.md)
+- [Where `send` skips input, and where it reports success](tap-skip-and-success-audit.md)
+- [Paused nodes and the Python client](python-client-failover.md)
+- [Exactly-once export](export.md)
+
+## Tests and benchmarks
+
+- [Cluster simulator](simulator.md)
+- [The independent promise check](promise-check.md)
+- [Testing that stored data stays readable](stored-data-test.md)
+- [Link emulator](link-emulator.md)
+- [Load generator and checker](load-generator.md)
+- [Traffic generator without per-flow state](traffic-generator.md)
+- [Why generated scenarios fail](generated-scenario-failures.md)
+- [A simulator seed fails at the limit of the quarantine rate](simulator-many-poison-chunks.md)
+- [Simulator seeds that fail on an `error` event of a known issue](simulator-repeated-comparison.md)
+- [Two schedules break P1 and P2 (open, not traced)](simulator-two-untraced-seeds.md)
