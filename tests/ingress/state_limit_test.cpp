@@ -1,7 +1,6 @@
 // How streams continue after a stage has shed them at worker.state_limit_bytes.
-#include <gtest/gtest-spi.h>
-
 #include "tests/ingress/ingress_fixture.h"
+#include "tests/sim/timing_issue.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -55,7 +54,7 @@ TEST_F(StateLimitTest, StreamsThatStartInTurnStayNearTheLimit) {
 
 TEST_F(KnownIssueStateLimit, StreamsThatStartTogetherStayNearTheLimit) {
   const double ratio = measure_overshoot_ratio(0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ratio, 2), "ratio");
+  expect_timing_dependent_failure([&] { EXPECT_LT(ratio, 2); });
 }
 
 TEST_F(StateLimitTest, ManySmallStreamsResumeSoonAfterAStageNodeHasReturned) {

@@ -1,8 +1,8 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "bench/check/report.h"
 #include "sim/scenario/simulated_scenario.h"
+#include "tests/sim/timing_issue.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -19,7 +19,7 @@ TEST(AdmissionKnownIssue, UnaffectedStreamsKeepTheirThroughputWhenSurvivingIngre
     "faults": [{"at_s": 5, "action": "crash_node", "target": {"roles": ["ingress"], "select": "first"}}]})"));
   const double ratio =
       bench::create_report(simulate_scenario(scenario.dump()))["metrics"]["min_unaffected_throughput_ratio"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
+  expect_timing_dependent_failure([&] { EXPECT_GE(ratio, 0.8); });
 }
 
 }  // namespace

@@ -1,12 +1,12 @@
 #include <set>
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "bench/scenario/scenario_scaling.h"
 #include "sim/scenario/scenario_cluster.h"
 #include "sim/scenario/scenario_judge.h"
 #include "sim/scenario/simulated_scenario.h"
+#include "tests/sim/timing_issue.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -79,24 +79,14 @@ TEST(GeneratedScenarioTest, SampleDeliversEveryResultOnceWithinItsBufferLimits) 
 
 // About one run in three misses the limit, and any change of timing changes which ones do.
 TEST(KnownIssue, StreamsThatFourFaultsSpareKeepTheirThroughput) {
-  json scenario = generate_scenario(2).scenario;
-  double ratio = 1;
-  for (int run_count = 0; run_count < 30 && ratio >= 0.8; ++run_count) {
-    ratio = measure_metric(scenario, "min_spared_throughput_ratio");
-    scenario["seed"] = scenario["seed"].get<int>() + 1;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
+  const double ratio = measure_metric(generate_scenario(2).scenario, "min_spared_throughput_ratio");
+  expect_timing_dependent_failure([&] { EXPECT_GE(ratio, 0.8); });
 }
 
 // An ingress node and one of two decoders pause, while the feature_extraction ports are 84% busy. Most runs miss.
 TEST(KnownIssue, FailureBesideNearlyFullStagePortsKeepsTheStallLimit) {
-  json scenario = generate_scenario(9'400'031).scenario;
-  double stall_s = 0;
-  for (int run_count = 0; run_count < 15 && stall_s <= 10; ++run_count) {
-    stall_s = measure_metric(scenario, "max_stall_s");
-    scenario["seed"] = scenario["seed"].get<int>() + 1;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
+  const double stall_s = measure_metric(generate_scenario(9'400'031).scenario, "max_stall_s");
+  expect_timing_dependent_failure([&] { EXPECT_LE(stall_s, 10); });
 }
 
 TEST(ScenarioJudgeTest, TellsHighLatencyFromABrokenPromise) {

@@ -1,8 +1,8 @@
-// Stalls and false busy replies under high load. Each KnownIssue test asserts that its last check fails.
-#include <gtest/gtest-spi.h>
+// Stalls and false busy replies under high load. The last check of each KnownIssue test is expected to fail.
 
 #include "bench/check/report.h"
 #include "sim/scenario/simulated_scenario.h"
+#include "tests/sim/timing_issue.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -125,11 +125,8 @@ TEST(KnownIssue, CrashBesideAHolderWithVerySlowPortsKeepsTheStallLimit) {
     "faults": [
       {"at_s": 3, "action": "set_port_rate", "rate_factor": 0.02, "target": {"roles": ["ingress"], "select": "first"}},
       {"at_s": 3.5, "action": "crash_node", "target": {"roles": ["ingress"], "select": "busiest_never_failed"}}]})";
-  double stall_s = 0;
-  for (int seed_offset = 0; seed_offset < 10 && stall_s <= 10; ++seed_offset) {
-    stall_s = run_patched_scenario(kPatch, spdlog::level::off, seed_offset)["metrics"]["max_stall_s"];
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
+  const double stall_s = run_patched_scenario(kPatch)["metrics"]["max_stall_s"];
+  expect_timing_dependent_failure([&] { EXPECT_LE(stall_s, 10); });
 }
 
 // The ingress ports are over 90% busy before the fault.
@@ -142,11 +139,8 @@ TEST(KnownIssue, FailoverOfOverloadedIngressPortsKeepsTheStallLimit) {
        "rate_distribution": {"type": "lognormal", "sigma": 0.8}}],
     "faults": [
       {"at_s": 9, "action": "pause_node", "target": {"roles": ["ingress"], "select": "busiest_never_failed"}}]})";
-  double stall_s = 0;
-  for (int seed_offset = 0; seed_offset < 30 && stall_s <= 10; ++seed_offset) {
-    stall_s = run_patched_scenario(kPatch, spdlog::level::off, seed_offset)["metrics"]["max_stall_s"];
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
+  const double stall_s = run_patched_scenario(kPatch)["metrics"]["max_stall_s"];
+  expect_timing_dependent_failure([&] { EXPECT_LE(stall_s, 10); });
 }
 
 // Each result is one line, which exceeds a sink's log.
@@ -162,7 +156,7 @@ TEST(KnownIssue, ConcurrentLinesLargerThanTheSinkLogKeepTheStallLimit) {
   ASSERT_LE(run_patched_scenario(patch.dump())["metrics"]["max_stall_s"].get<double>(), 10);
   patch["stream_classes"][0]["count"] = 12;
   const double stall_s = run_patched_scenario(patch.dump())["metrics"]["max_stall_s"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
+  expect_timing_dependent_failure([&] { EXPECT_LE(stall_s, 10); });
 }
 
 // After both faults, the load is at most two thirds of each role's port capacity.
@@ -186,7 +180,7 @@ TEST(KnownIssue, SlowNodesCauseNoBusyReplyWhileCapacitySuffices) {
       {"at_s": 6, "action": "set_port_rate", "rate_factor": 0.6, "target": {"roles": ["ingress", "reassembly",
        "decode", "feature_extraction", "classification", "sink"], "select": "busiest_never_failed"}}]})");
   const double busy_reply_count = report["metrics"]["busy_reply_count"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(busy_reply_count, 0), "busy_reply_count");
+  expect_timing_dependent_failure([&] { EXPECT_EQ(busy_reply_count, 0); });
 }
 
 // The first fault only causes a busy reply. Without it, the controller logs the stream's lag after the second.
@@ -219,7 +213,7 @@ TEST(KnownIssue, HeavyStreamLeavesASlowPairBeforeItLagsBy1Second) {
       {"at_s": 3, "action": "slow_pair", "rate_mbit_s": 10, "target": {"roles": ["reassembly", "decode"],
        "select": "busiest_never_failed"}}]})");
   const double latency_ms = report["metrics"]["groups"]["elephant"]["max_latency_ms"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency_ms, 1000), "latency_ms");
+  expect_timing_dependent_failure([&] { EXPECT_LT(latency_ms, 1000); });
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "tests/ingress/ingress_fixture.h"
+#include "tests/sim/timing_issue.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -36,7 +37,7 @@ TEST_F(LoadKnownIssue, PlannedMoveAvoidsANodeThatHasJustFailedSilently) {
   ASSERT_EQ(execute_request("drain_node", {{"name", source_name}}).status, ExitCode::kSuccess);
   simulation_.run_for(3s);
   const double stall_s = to_seconds(history_->get_max_stall());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 0.5), "stall_s");
+  expect_timing_dependent_failure([&] { EXPECT_LT(stall_s, 0.5); });
 }
 
 TEST_F(LoadKnownIssue, NodeWithoutCpuTimeForTwoSecondsKeepsItsPartition) {

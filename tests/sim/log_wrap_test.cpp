@@ -1,6 +1,6 @@
-#include <gtest/gtest-spi.h>
 
 #include "tests/sim/scripted_cluster.h"
+#include "tests/sim/timing_issue.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -40,7 +40,7 @@ TEST_F(LogWrapKnownIssue, DiskThatSlowsDownAtTheWrapKeepsTheStallLimit) {
     simulation_.run_for(1s);
   }
   const double stall_s = to_seconds(history_->get_max_stall());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
+  expect_timing_dependent_failure([&] { EXPECT_LE(stall_s, 10); });
 }
 
 }  // namespace

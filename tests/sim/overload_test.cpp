@@ -1,9 +1,9 @@
 // A surge gets busy replies, whichever resource it exceeds, and starves no stream.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "bench/check/report.h"
 #include "sim/scenario/simulated_scenario.h"
+#include "tests/sim/timing_issue.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -61,11 +61,8 @@ INSTANTIATE_TEST_SUITE_P(SeedOffsets, SinkPortOverloadTest, testing::Range(0, 40
 
 // The first tenant alone takes over 80% of these ports.
 TEST(OverloadKnownIssue, SurgeBeyondVerySlowSinkPortsStallsNoOtherTenant) {
-  double stall_s = 0;
-  for (int index = 0; index < 40 && stall_s < 10; ++index) {
-    stall_s = measure_stall_beyond_sink_ports_s(3, index);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 10), "stall_s");
+  const double stall_s = measure_stall_beyond_sink_ports_s(3, 0);
+  expect_timing_dependent_failure([&] { EXPECT_LT(stall_s, 10); });
 }
 
 TEST(OverloadTest, SurgeOfLargeChunksBeyondStageCpuStarvesNoStream) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "tests/sim/scripted_cluster.h"
+#include "tests/sim/timing_issue.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -262,7 +263,7 @@ using RepairedPathKnownIssue = RepairedPathTest;
 
 TEST_P(RepairedPathKnownIssue, PathFailureAfterTwoOutagesOfAnotherKeepsTheStallLimit) {
   ASSERT_NO_FATAL_FAILURE(fail_node_after_outages(2, true));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(history_->get_max_stall(), 10s), "get_max_stall");
+  expect_timing_dependent_failure([&] { EXPECT_LE(history_->get_max_stall(), 10s); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Roles, RepairedPathTest, testing::Values("ingress", "sink"));

@@ -1,7 +1,7 @@
 // Clients behind one slow link leave a failed node. The KnownIssue test asserts that its last check fails.
-#include <gtest/gtest-spi.h>
 
 #include "tests/sim/scripted_cluster.h"
+#include "tests/sim/timing_issue.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -49,7 +49,7 @@ using SlowClientLinkKnownIssue = SlowClientLinkTest;
 // The simulated link loses no packets. A real one needs fewer readers.
 TEST_F(SlowClientLinkKnownIssue, ReadersThatShareASlowLinkKeepTheStallLimit) {
   const double stall_s = measure_sink_failover(16);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
+  expect_timing_dependent_failure([&] { EXPECT_LE(stall_s, 10); });
 }
 
 }  // namespace

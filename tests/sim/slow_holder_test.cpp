@@ -1,7 +1,7 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/cluster/run.h"
+#include "tests/sim/timing_issue.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -69,11 +69,8 @@ TEST(KnownIssue, SmallLogsOnSlowDisksKeepTheStallLimit) {
   Schedule schedule = make_schedule(6, 50'000, {FaultKind::kStoreOutage, 300ms});
   schedule.disk_latency = 300ms;
   schedule.has_busy_shards = true;
-  double stall_s = 0;
-  for (uint64_t seed = 1; seed <= 20 && stall_s < 10; ++seed) {
-    stall_s = to_seconds(run_schedule(schedule, seed).max_stall);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 10), "stall_s");
+  const double stall_s = to_seconds(run_schedule(schedule, 1).max_stall);
+  expect_timing_dependent_failure([&] { EXPECT_LT(stall_s, 10); });
 }
 
 }  // namespace

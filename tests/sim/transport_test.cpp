@@ -1,8 +1,8 @@
-#include <gtest/gtest-spi.h>
 
 #include "bench/check/report.h"
 #include "sim/scenario/simulated_scenario.h"
 #include "tests/sim/scripted_cluster.h"
+#include "tests/sim/timing_issue.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -73,11 +73,8 @@ TEST(SlowPortsTest, QueuesOfAFailoverCauseNoLastingStall) {
 }
 
 TEST(KnownIssue, BacklogOfAFailoverOnSlowPortsDelaysUnaffectedStreams) {
-  double min_ratio = 1;
-  for (int seed = 1; seed <= 10 && min_ratio >= 0.8; ++seed) {
-    min_ratio = simulate_pause_with_slow_ports(seed)["metrics"]["min_unaffected_throughput_ratio"];
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_ratio, 0.8), "min_ratio");
+  const double min_ratio = simulate_pause_with_slow_ports(1)["metrics"]["min_unaffected_throughput_ratio"];
+  expect_timing_dependent_failure([&] { EXPECT_GE(min_ratio, 0.8); });
 }
 
 }  // namespace
