@@ -122,6 +122,7 @@ json describe_nodes(const ClusterMap& map) {
     nodes.push_back({{"name", node.name},
                      {"role", node.role},
                      {"zone", node.zone},
+                     {"host", node.host},
                      {"state", get_name(kNodeStateNames, node.state)},
                      {"shard_count", node.shards.size()},
                      {"admin_url", node.admin_url},

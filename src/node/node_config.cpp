@@ -197,7 +197,7 @@ Endpoint NodeConfig::get_bind_endpoint(size_t shard_index) const {
 }
 
 NodeInfo NodeConfig::describe(uint64_t incarnation) const {
-  NodeInfo node{.name = name, .role = role, .zone = zone, .incarnation = incarnation};
+  NodeInfo node{.name = name, .role = role, .zone = zone, .host = host, .incarnation = incarnation};
   for (size_t index = 0; index < shard_count; ++index) {
     node.shards.push_back(offset_tcp_ports(advertised_addresses, index));
   }
@@ -210,6 +210,7 @@ NodeConfig read_node_config(ConfigReader& reader) {
   read_name(reader, "node.name", config.name);
   read_name(reader, "node.role", config.role);
   reader.visit("node.zone", config.zone);
+  reader.visit("node.host", config.host);
   config.cluster = read_cluster_identity(read_required_path(reader, "node.cluster_file"));
   config.data_directory = read_required_path(reader, "node.data_directory");
   config.visit_settings(reader);

@@ -38,6 +38,7 @@ struct NodeConfig {
   std::string name;
   std::string role;
   std::string zone;
+  std::string host;
   ClusterIdentity cluster;
   std::filesystem::path data_directory;
   uint64_t shard_count = 1;

@@ -25,6 +25,8 @@ struct NodeInfo {
   std::string name;
   std::string role;
   std::string zone;
+  /// Nodes with equal values share a machine. Empty if the node has no label.
+  std::string host;
   /// Differs for each start of the process.
   uint64_t incarnation = 0;
   NodeState state = NodeState::kDown;
@@ -34,6 +36,7 @@ struct NodeInfo {
   bool was_draining = false;
 
   bool is_running() const { return state == NodeState::kUp || state == NodeState::kDraining; }
+  bool shares_host_with(const NodeInfo& other) const { return !host.empty() && host == other.host; }
   bool operator==(const NodeInfo&) const = default;
 
   template <class Archive>

@@ -97,6 +97,10 @@ struct MapDelta {
       }
     }
     serialize_appended(archive, clock_catch_up_time_us);
+    // An update of version 0.3.0 ends here.
+    for (auto& [index, node] : nodes.changes) {
+      serialize_appended(archive, node.host);
+    }
   }
 
   struct Extensions {

@@ -30,6 +30,16 @@ TEST(MapTransferTest, DeltaIsSmallAndAppliesOnlyToItsBase) {
   EXPECT_EQ(*apply_map_update(map, encode_map_update({}, base)), base);
 }
 
+TEST(MapTransferTest, HostLabelsAreTransferredAndEmptyOnesAreNotShared) {
+  ClusterMap map = make_map();
+  EXPECT_FALSE(map.nodes[0].shares_host_with(map.nodes[1]));
+  map.nodes[0].host = map.nodes[1].host = "machine-1";
+  map.nodes.push_back({.name = "third", .host = "machine-2"});
+  const std::vector<NodeInfo> nodes = apply_map_update({}, encode_map_update({}, map))->nodes;
+  EXPECT_TRUE(nodes[0].shares_host_with(nodes[1]));
+  EXPECT_FALSE(nodes[0].shares_host_with(nodes[2]));
+}
+
 TEST(MapTransferTest, DamageIsDetected) {
   const ClusterMap map = make_map();
   const Bytes snapshot = encode_map_update({}, map);

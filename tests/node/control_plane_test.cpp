@@ -173,7 +173,7 @@ TEST_F(ControlPlaneTest, RefusesAnotherNodeProtocolVersionByName) {
   Transport transport(process, process, pool, {}, CredentialAuthority(kSecret).sign_node_credential());
   const auto send_hello = [&](uint16_t version) {
     const auto link = transport.connect(get_process("controller").get_endpoint(kTcpPort), Service::kControl, handler);
-    const NodeInfo node{.name = "sink-0", .role = "sink", .shards = {process.get_endpoint(kTcpPort)}};
+    const NodeInfo node{.name = "sink-0", .role = "sink", .host = "a", .shards = {process.get_endpoint(kTcpPort)}};
     link->send(NodeHello{kClusterId, 0, node, version});
     simulation.run_for(1s);
   };
@@ -181,7 +181,8 @@ TEST_F(ControlPlaneTest, RefusesAnotherNodeProtocolVersionByName) {
   EXPECT_THAT(handler.message, testing::HasSubstr("sink-0 has node protocol version 1, and this controller has 3"));
   EXPECT_EQ(get_map().nodes.size(), 4);
   send_hello(kNodeProtocolVersion);
-  EXPECT_EQ(get_map().nodes.size(), 5);
+  ASSERT_EQ(get_map().nodes.size(), 5);
+  EXPECT_EQ(get_map().nodes.back().host, "a");
 }
 
 TEST_F(ControlPlaneTest, SendsFirstMapsThroughASlowPortWithoutLosingANode) {
