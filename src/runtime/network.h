@@ -43,6 +43,8 @@ class Socket {
   /// In on_readable, if `read` returns nothing: a handshake has advanced, or a part of a TLS record has arrived.
   virtual bool has_partial_input() const { return false; }
   virtual DescriptorUsage get_descriptor_usage() const { return {}; }
+  /// False for a connection within a host.
+  virtual bool uses_port() const { return true; }
   virtual std::string describe_peer() const = 0;
 };
 
