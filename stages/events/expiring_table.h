@@ -77,18 +77,28 @@ class ExpiringTable {
     const uint32_t other_s = is_full || Entry{last_sweep_s_, kMinJumpS}.is_live(now_s) ? now_s : last_sweep_s_;
     last_sweep_s_ = now_s;
     bool has_erased_extended_entry = false;
-    absl::erase_if(entries_, [&](const auto& pair) {
-      const uint32_t lifetime_s = convert_lifetime(pair.second.lifetime_s);
-      const Entry entry{pair.second.start_s, is_full ? std::min(lifetime_s, pair.second.lifetime_s) : lifetime_s};
-      const bool is_expired = !entry.is_live(now_s) && !entry.is_live(other_s);
-      has_erased_extended_entry |= is_expired && Entry{entry.start_s, lifetime_s}.is_live(now_s);
-      return is_expired;
-    });
+    // Erasing invalidates no other iterator.
+    std::vector<Candidate> candidates;
+    candidates.reserve(is_full ? entries_.size() : 0);
+    for (auto next = entries_.begin(); next != entries_.end();) {
+      const auto position = next++;
+      const Entry& stored = position->second;
+      const uint32_t lifetime_s = convert_lifetime(stored.lifetime_s);
+      const Entry entry{stored.start_s, is_full ? std::min(lifetime_s, stored.lifetime_s) : lifetime_s};
+      if (!entry.is_live(now_s) && !entry.is_live(other_s)) {
+        has_erased_extended_entry |= Entry{entry.start_s, lifetime_s}.is_live(now_s);
+        entries_.erase(position);
+      } else if (is_full) {
+        // The difference keeps the order across the wraparound.
+        const uint64_t age_rank = (entry.start_s - now_s) ^ 0x80000000U;
+        candidates.push_back({age_rank << 32 | position->first >> 32, position});
+      }
+    }
     const size_t target_size = max_size / 4 * 3;
     const bool must_evict = is_full && entries_.size() > (has_erased_extended_entry ? max_size : target_size);
     const size_t evicted_count = must_evict ? entries_.size() - target_size : 0;
     if (evicted_count > 0) {
-      evict_oldest(evicted_count, now_s);
+      evict_oldest(evicted_count, candidates);
     } else if (entries_.size() < entries_.capacity() / 4 + 1) {
       entries_.rehash(0);
     }
@@ -139,19 +149,18 @@ class ExpiringTable {
   static constexpr uint32_t kMinJumpS = 2 * kSweepIntervalS;
   static constexpr size_t kMaxSweptEntriesPerCall = 64;
 
-  void evict_oldest(size_t count, uint32_t now_s) {
-    // The difference keeps the order across the wraparound.
-    const auto get_rank = [&](uint64_t key, const Entry& entry) {
-      return std::pair(static_cast<int32_t>(entry.start_s - now_s), key);
-    };
-    std::vector<std::pair<int32_t, uint64_t>> ages;
-    ages.reserve(entries_.size());
-    for (const auto& [key, entry] : entries_) {
-      ages.push_back(get_rank(key, entry));
-    }
-    const auto newest_evicted = ages.begin() + static_cast<ptrdiff_t>(count - 1);
-    std::ranges::nth_element(ages, newest_evicted);
-    absl::erase_if(entries_, [&](const auto& pair) { return get_rank(pair.first, pair.second) <= *newest_evicted; });
+  struct Candidate {
+    /// The start time, and the high half of the key.
+    uint64_t rank;
+    typename absl::flat_hash_map<uint64_t, Entry>::iterator position;
+  };
+
+  void evict_oldest(size_t count, std::vector<Candidate>& candidates) {
+    const auto end = candidates.begin() + static_cast<ptrdiff_t>(count);
+    std::ranges::nth_element(candidates, end - 1, [](const Candidate& left, const Candidate& right) {
+      return left.rank != right.rank ? left.rank < right.rank : left.position->first < right.position->first;
+    });
+    std::for_each(candidates.begin(), end, [this](const Candidate& candidate) { entries_.erase(candidate.position); });
   }
 
   absl::flat_hash_map<uint64_t, Entry> entries_;

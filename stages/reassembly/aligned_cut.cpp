@@ -1,10 +1,10 @@
 #include "stages/reassembly/aligned_cut.h"
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 
 #include "stages/reassembly/packet_decoder.h"
+#include "stages/reassembly/pcap_header_search.h"
 
 namespace eagerpipe {
 namespace {
@@ -15,32 +15,6 @@ using Kind = CaptureFramer::Kind;
 constexpr int64_t kMinRestartNs = 100'000;
 /// Two files can overlap in time. A capture that a packet carries is usually older than this.
 constexpr int64_t kMaxOverlapNs = 1'000'000'000;
-
-/// Whether one of the 16 positions from `bytes` has the bytes that all magic numbers share. Reads 19 bytes.
-bool may_have_magic_number(const uint8_t* bytes) {
-  using Vector [[gnu::vector_size(16)]] = uint8_t;
-  const auto load_vector = [&](size_t index) { return load_native<Vector>(bytes + index); };
-  const auto words = std::bit_cast<std::array<uint64_t, 2>>(((load_vector(0) == 0xa1) & (load_vector(1) == 0xb2)) |
-                                                            ((load_vector(3) == 0xa1) & (load_vector(2) == 0xb2)));
-  return (words[0] | words[1]) != 0;
-}
-
-/// Returns the index of the first whole pcap file header after a packet's timestamp, or record.size().
-size_t find_pcap_header(ByteView record) {
-  // A magic number in place of the last bytes of a length can leave that length valid.
-  constexpr size_t kTimestampBytes = 8;
-  const auto has_space = [&](size_t index) { return index + CaptureFramer::kPcapFileHeaderBytes <= record.size(); };
-  for (size_t start = kTimestampBytes; has_space(start); start += 16) {
-    if (may_have_magic_number(&record[start])) [[unlikely]] {
-      for (size_t index = start; index < start + 16 && has_space(index); ++index) {
-        if (CaptureFramer::is_file_header(&record[index])) {
-          return index;
-        }
-      }
-    }
-  }
-  return record.size();
-}
 
 enum class Verdict : uint8_t { kIntact, kAmbiguous, kCut };
 
@@ -115,15 +89,17 @@ bool has_ip_header(const CapturedPacket& captured) {
   return packet.ip_version != 0;
 }
 
-std::optional<AlignedCut> find_aligned_cut(const CaptureParser& parser, ByteView bytes, CaptureFramer::Record record) {
-  const CaptureFramer& framer = parser.get_framer();
+bool may_have_aligned_cut(const CaptureFramer& framer, ByteView bytes, CaptureFramer::Record record) {
   const int64_t interval_ns = framer.get_pcap_time_ns(&bytes[record.size]) - framer.get_pcap_time_ns(bytes.data());
-  if (interval_ns > 0 && interval_ns < kMinRestartNs) {
+  return (interval_ns <= 0 || interval_ns >= kMinRestartNs) && find_pcap_header(bytes.first(record.size)) < record.size;
+}
+
+std::optional<AlignedCut> find_aligned_cut(const CaptureParser& parser, ByteView bytes, CaptureFramer::Record record) {
+  if (!may_have_aligned_cut(parser.get_framer(), bytes, record)) {
     return AlignedCut{record.size};
   }
   const size_t index = find_pcap_header(bytes.first(record.size));
-  const std::optional<Verdict> verdict =
-      index < record.size ? judge_inner_file(parser, bytes, record, index) : Verdict::kIntact;
+  const std::optional<Verdict> verdict = judge_inner_file(parser, bytes, record, index);
   if (!verdict) {
     return std::nullopt;
   }

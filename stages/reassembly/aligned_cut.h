@@ -23,4 +23,7 @@ struct AlignedCut {
 /// all of the next record.
 std::optional<AlignedCut> find_aligned_cut(const CaptureParser& parser, ByteView bytes, CaptureFramer::Record record);
 
+/// The quick test that precedes find_aligned_cut: `record` has a file header, and a writer had the time to restart.
+bool may_have_aligned_cut(const CaptureFramer& framer, ByteView bytes, CaptureFramer::Record record);
+
 }  // namespace eagerpipe

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <bit>
 #include <cstdint>
 #include <string>
 
@@ -74,7 +76,7 @@ class CaptureFramer {
   }
 
   /// Whether `header` starts an ordinary packet or block of the current file. Valid records need not be plausible.
-  bool is_plausible(const uint8_t* header) const {
+  [[gnu::always_inline]] bool is_plausible(const uint8_t* header) const {
     if (!is_pcap()) {
       return format_ == CaptureFormat::kPcapng && is_plausible_block(header);
     }
@@ -109,6 +111,22 @@ class CaptureFramer {
   /// Whether `header` is unlikely to occur outside a capture: a file header, or a pcap packet near `seconds`.
   bool is_recognizable(const uint8_t* header, uint32_t seconds) const {
     return (is_pcap() && has_recognizable_time(header, seconds) && is_plausible(header)) || is_file_header(header);
+  }
+
+  /// Returns false only if is_recognizable is false at each of the 16 positions from `bytes`. It tests two bytes of
+  /// each timestamp and magic number, and reads 19 bytes.
+  bool may_have_recognizable_header(const uint8_t* bytes, uint32_t seconds) const {
+    using Vector [[gnu::vector_size(16)]] = uint8_t;
+    const auto load_vector = [&](size_t index) { return load_native<Vector>(bytes + index); };
+    const auto match_high_half = [&](uint32_t value) {
+      return (load_vector(is_big_endian_ ? 0 : 3) == static_cast<uint8_t>(value >> 24)) &
+             (load_vector(is_big_endian_ ? 1 : 2) == static_cast<uint8_t>(value >> 16));
+    };
+    const auto words = std::bit_cast<std::array<uint64_t, 2>>(
+        match_high_half(seconds - 3600) | match_high_half(seconds + 3600) |
+        ((load_vector(0) == 0xa1) & (load_vector(1) == 0xb2)) | ((load_vector(3) == 0xa1) & (load_vector(2) == 0xb2)) |
+        ((load_vector(0) == 0x0a) & (load_vector(1) == 0x0d)));
+    return (words[0] | words[1]) != 0;
   }
 
   int64_t get_pcap_time_ns(const uint8_t* header) const {

@@ -48,7 +48,7 @@ class CaptureParser {
     return parse_other(record, bytes, packet);
   }
 
-  CapturedPacket parse_pcap_packet(ByteView record) const {
+  [[gnu::always_inline]] CapturedPacket parse_pcap_packet(ByteView record) const {
     const ByteView bytes = record.subspan(framer_.get_pcap_record_header_bytes());
     return {bytes, std::max<uint32_t>(framer_.load<uint32_t>(&record[12]), bytes.size()),
             interfaces_.empty() ? uint16_t{UINT16_MAX} : interfaces_[0].link_type,

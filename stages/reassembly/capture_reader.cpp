@@ -16,7 +16,7 @@ constexpr size_t kHeaderBytes = CaptureFramer::kHeaderBytes;
 
 }  // namespace
 
-bool CaptureReader::read_item(ByteView& input, InputState state, Item& item) {
+bool CaptureReader::read_other_item(ByteView& input, InputState state, Item& item) {
   constexpr size_t kMinCopyBytes = 2048;
   for (size_t copied_bytes = 0;;) {
     const bool is_buffered = !get_buffered().empty();
@@ -218,6 +218,10 @@ CaptureReader::Answer CaptureReader::find_inner_record(ByteView bytes, Record re
   const CaptureFramer& framer = get_framer();
   const bool is_final = state == InputState::kEnded || (state == InputState::kPaused && bytes.size() == record.size);
   for (scanned_bytes_ = std::max(scanned_bytes_, 1U); scanned_bytes_ + kMagicBytes <= record.size; ++scanned_bytes_) {
+    while (scanned_bytes_ + 16 + kHeaderBytes <= std::min<size_t>(bytes.size(), record.size) &&
+           !framer.may_have_recognizable_header(&bytes[scanned_bytes_], last_seconds_)) {
+      scanned_bytes_ += 16;
+    }
     const uint8_t* const header = bytes.data() + scanned_bytes_;
     const size_t header_end = scanned_bytes_ + kHeaderBytes;
     if (header_end > bytes.size()) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "eagerpipe/serialization.h"
+#include "stages/reassembly/aligned_cut.h"
 #include "stages/reassembly/capture_parser.h"
 
 namespace eagerpipe {
@@ -46,7 +47,9 @@ class CaptureReader {
   };
 
   /// Removes the next item's bytes from `input`. Returns false, with `input` empty, if there is no item yet.
-  bool read_item(ByteView& input, InputState state, Item& item);
+  bool read_item(ByteView& input, InputState state, Item& item) {
+    return read_ordinary_packet(input, item) || read_other_item(input, state, item);
+  }
 
   /// Discards the buffered bytes. The next input is at `offset`.
   void skip_to(uint64_t offset);
@@ -59,6 +62,17 @@ class CaptureReader {
   /// Only a file header can end the current damage.
   bool needs_file_header() const { return is_searching_ && get_framer().get_format() == CaptureFormat::kUnknown; }
   const CaptureFramer& get_framer() const { return parser_.get_framer(); }
+  /// Removes and returns the pcap packet that `input` seems to start with, without any check for damage.
+  std::optional<CapturedPacket> guess_packet(ByteView& input) const {
+    if (!get_framer().is_pcap() || input.size() < CaptureFramer::kHeaderBytes) {
+      return std::nullopt;
+    }
+    const size_t size = size_t{get_framer().get_pcap_record_header_bytes()} + get_framer().load<uint32_t>(&input[8]);
+    if (size > input.size()) {
+      return std::nullopt;
+    }
+    return parser_.parse_pcap_packet(std::exchange(input, input.subspan(size)).first(size));
+  }
   uint64_t take_dropped_packet_count() { return parser_.take_dropped_packet_count(); }
   Bytes encode_drop_counters() const { return parser_.encode_drop_counters(); }
   size_t get_state_bytes() const { return get_buffered().size() + parser_.get_state_bytes(); }
@@ -82,6 +96,38 @@ class CaptureReader {
   };
 
   ByteView get_buffered() const { return ByteView(buffer_).subspan(buffer_start_); }
+
+  /// Equals read_other_item for an intact pcap packet that a likely successor follows in `input`. For any other item it
+  /// changes nothing and returns false.
+  [[gnu::always_inline]] bool read_ordinary_packet(ByteView& input, Item& item) {
+    constexpr size_t kHeaderBytes = CaptureFramer::kHeaderBytes;
+    const CaptureFramer& framer = get_framer();
+    const uint8_t* const header = input.data();
+    if (is_searching_ || !buffer_.empty() || !framer.is_pcap() || input.size() < kHeaderBytes ||
+        !framer.is_likely_successor(header, last_seconds_)) [[unlikely]] {
+      return false;
+    }
+    const CaptureFramer::Record record = framer.measure(header);
+    const auto seconds = framer.load<uint32_t>(header);
+    if (record.kind != CaptureFramer::Kind::kPcapPacket || record.size + kHeaderBytes > input.size() ||
+        !framer.is_likely_successor(header + record.size, seconds) || may_have_aligned_cut(framer, input, record))
+        [[unlikely]] {
+      return false;
+    }
+    item.bytes = input.first(record.size);
+    item.offset = offset_;
+    item.record = record;
+    item.may_be_cut = false;
+    item.damage.clear();
+    item.outcome = parser_.parse(record, header, item.packet);
+    last_seconds_ = seconds;
+    std::memcpy(tail_.data(), header + record.size - tail_.size(), tail_.size());
+    offset_ += record.size;
+    scanned_bytes_ = 0;
+    input = input.subspan(record.size);
+    return true;
+  }
+  bool read_other_item(ByteView& input, InputState state, Item& item);
 
   /// Unless the action is kWait, more `bytes` would not change the decision.
   Decision decide_action(ByteView bytes, InputState state);

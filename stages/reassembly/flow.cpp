@@ -77,23 +77,40 @@ LargeSizes* find_large_sizes(Flow& flow, bool is_saturated) {
   return flow.extension && flow.extension->large_sizes ? &*flow.extension->large_sizes : nullptr;
 }
 
+/// A value of `entropy_millibits` that no record or snapshot has: Flow::complete_entropy has yet to compute it.
+constexpr uint16_t kPendingEntropy = UINT16_MAX;
+
+/// The direction's payload, which is shorter than the sample. Snapshots before version 4 lack it.
+ByteView get_leading_bytes(const Flow& flow, Direction direction) {
+  const uint64_t size = flow.counters.directions[direction].payload_bytes;
+  if (size < kSha256BlockBytes) {  // A hash has no job before its first block is full.
+    return ByteView(flow.hashes[direction].block).first(size);
+  }
+  return flow.extension ? ByteView(flow.extension->leading_bytes[direction]) : ByteView();
+}
+
 /// `bytes` follow the direction's payload, which is shorter than the sample.
 void update_entropy(Flow& flow, Direction direction, ByteView bytes) {
   DirectionCounters& sent = flow.counters.directions[direction];
-  const Bytes stored = flow.extension ? std::exchange(flow.extension->leading_bytes[direction], {}) : Bytes();
-  // A hash has no job before its first block is full.
-  const ByteView earlier = sent.payload_bytes < kSha256BlockBytes
-                               ? ByteView(flow.hashes[direction].block).first(sent.payload_bytes)
-                               : ByteView(stored);
-  if (earlier.size() != sent.payload_bytes) {  // Snapshots before version 4 lack them.
+  const ByteView earlier = get_leading_bytes(flow, direction);
+  const size_t size = earlier.size() + bytes.size();
+  const bool has_earlier_bytes = earlier.size() == sent.payload_bytes;
+  if (has_earlier_bytes && size < kEntropySampleBytes) {
+    sent.entropy_millibits = earlier.empty() ? compute_entropy_millibits(bytes) : kPendingEntropy;
+    if (size >= kSha256BlockBytes) {
+      Bytes& stored = flow.ensure_extension().leading_bytes[direction];
+      append_bytes(stored, stored.empty() ? earlier : ByteView());
+      append_bytes(stored, bytes);
+    }
     return;
   }
-  std::array<uint8_t, kEntropySampleBytes> sample;
-  const size_t size = std::min(earlier.size() + bytes.size(), sample.size());
-  std::copy_n(bytes.begin(), size - earlier.size(), std::ranges::copy(earlier, sample.begin()).out);
-  sent.entropy_millibits = compute_entropy_millibits({sample.data(), size});
-  if (size >= kSha256BlockBytes && size < sample.size()) {
-    flow.ensure_extension().leading_bytes[direction].assign(sample.begin(), sample.begin() + size);
+  if (has_earlier_bytes) {
+    std::array<uint8_t, kEntropySampleBytes> sample;
+    std::copy_n(bytes.begin(), sample.size() - earlier.size(), std::ranges::copy(earlier, sample.begin()).out);
+    sent.entropy_millibits = compute_entropy_millibits(sample);
+  }
+  if (flow.extension) {
+    flow.extension->leading_bytes[direction] = Bytes();
   }
 }
 
@@ -175,6 +192,17 @@ void Flow::count_payload(Direction direction, ByteView bytes, StreamContext& con
   }
   sent.payload_bytes += bytes.size();
   context.get_hasher().add(hashes[direction], bytes, &context, context.get_input_after(bytes));
+}
+
+void Flow::complete_entropy() {
+  for (const Direction direction : {kToServer, kToClient}) {
+    uint16_t& entropy_millibits = counters.directions[direction].entropy_millibits;
+    if (entropy_millibits == kPendingEntropy) [[unlikely]] {
+      // A damaged snapshot can have that value without any bytes.
+      const ByteView bytes = get_leading_bytes(*this, direction);
+      entropy_millibits = bytes.empty() ? 0 : compute_entropy_millibits(bytes);
+    }
+  }
 }
 
 FlowIdentity Flow::get_identity(uint64_t first_flow_id) const {

@@ -87,6 +87,9 @@ struct Flow : FlowFields {
   /// Counts and hashes the direction's next captured bytes, which are not empty.
   void count_payload(Direction direction, ByteView bytes, StreamContext& context);
 
+  /// Must precede each use of `entropy_millibits`, also by save().
+  void complete_entropy();
+
   FlowIdentity get_identity(uint64_t first_flow_id) const;
   FlowState get_state() const;
 

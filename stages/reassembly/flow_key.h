@@ -36,6 +36,24 @@ inline uint64_t get_key_network(const DecodedPacket& packet) {
   return std::bit_cast<uint32_t>(packet.vlan_ids) | tunnel_id << 32;
 }
 
+/// An ICMP request and its reply get mirrored ports, so they form one flow. Other messages are one-way.
+inline std::array<uint16_t, 2> get_key_ports(const DecodedPacket& packet) {
+  if (packet.protocol != kIcmp && packet.protocol != kIcmpv6) [[likely]] {
+    return {packet.source_port, packet.destination_port};
+  }
+  const auto counterpart = get_icmp_counterpart_type(packet.protocol, packet.source_port);
+  return {packet.source_port, static_cast<uint16_t>(counterpart ? *counterpart : 256 + packet.destination_port)};
+}
+
+/// Orders the endpoints, so that both directions have one key. Any fixed order does.
+inline uint8_t get_source_index(const DecodedPacket& packet, std::array<uint16_t, 2> ports) {
+  if (ports[0] != ports[1]) [[likely]] {
+    return ports[0] > ports[1] ? 1 : 0;
+  }
+  const size_t address_bytes = packet.ip_version == 4 ? 4 : 16;
+  return std::memcmp(packet.addresses, packet.addresses + address_bytes, address_bytes) > 0 ? 1 : 0;
+}
+
 /// Endpoint `source_index` of the key is the packet's source. `ports` are the source's and the destination's.
 [[gnu::always_inline]] inline FlowKey make_flow_key(const DecodedPacket& packet, std::array<uint16_t, 2> ports,
                                                     size_t source_index) {

@@ -51,18 +51,51 @@ class FlowTable {
   void reserve(size_t flow_count) { groups_.reserve(flow_count); }
   void prefetch(const Flow& flow) const { groups_.prefetch(&flow); }
 
+  /// Stands for a key in the three steps of a prefetch, each of which reads what the previous one has loaded.
+  struct HashedKey {
+    size_t hash = 0;
+  };
+  HashedKey prefetch_slot(const FlowKey& key) const {
+    const HashedKey hashed_key{KeyHash()(key)};
+    groups_.prefetch(hashed_key);
+    return hashed_key;
+  }
+  [[gnu::always_inline]] void prefetch_entry(HashedKey key) const {
+    if (const auto position = groups_.find(key); position != groups_.end()) {
+      prefetch_flow(**position);
+    }
+  }
+  [[gnu::always_inline]] void prefetch_extension(HashedKey key) const {
+    if (const auto position = groups_.find(key); position != groups_.end() && (*position)->extension) {
+      const auto* const start = reinterpret_cast<const char*>((*position)->extension.get());
+#pragma GCC unroll 4
+      for (size_t offset = 0; offset < sizeof(FlowExtension); offset += 64) {
+        __builtin_prefetch(start + offset);
+      }
+    }
+  }
+
  private:
   /// Bounds the time of a search. Further flows with the same endpoints are in an ordered index, which is slower.
   static constexpr size_t kMaxGroupSize = 16;
 
   /// Abseil's hash has a seed that differs between processes.
+  static inline const std::array<uint64_t, 5> kSeeds{absl::HashOf(1), absl::HashOf(2), absl::HashOf(3), absl::HashOf(4),
+                                                     absl::HashOf(5)};
+
+  static uint64_t mix_words(uint64_t left, uint64_t right) {
+    const auto product = static_cast<unsigned __int128>(left) * right;
+    return static_cast<uint64_t>(product >> 64) ^ static_cast<uint64_t>(product);
+  }
+
   struct KeyHash {
     using is_transparent = void;
     size_t operator()(const FlowKey& key) const {
-      return absl::HashOf(key.addresses[0][0], key.addresses[0][1], key.addresses[1][0], key.addresses[1][1],
-                          key.transport);
+      return mix_words(mix_words(key.addresses[0][0] ^ kSeeds[0], key.addresses[0][1] ^ kSeeds[1]) ^ key.transport,
+                       mix_words(key.addresses[1][0] ^ kSeeds[2], key.addresses[1][1] ^ kSeeds[3]) ^ kSeeds[4]);
     }
     size_t operator()(const Flow* flow) const { return (*this)(flow->key); }
+    size_t operator()(HashedKey key) const { return key.hash; }
   };
 
   struct KeyEqual {
@@ -71,6 +104,8 @@ class FlowTable {
       prefetch_flow(*flow);
       return flow->key.has_same_endpoints(key);
     }
+    /// The table has compared 7 bits of the hash, which suffices for a prefetch.
+    bool operator()(const Flow* /*flow*/, HashedKey /*key*/) const { return true; }
     bool operator()(const Flow* left, const Flow* right) const { return left == right || (*this)(left, right->key); }
   };
 

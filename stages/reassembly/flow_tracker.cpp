@@ -18,24 +18,8 @@ constexpr uint64_t kUpdateIntervalNs = 60 * kSecondNs;
 constexpr size_t kMaxCandidateCount = 16;
 /// Bounds the time for each early segment.
 constexpr size_t kMaxEarlySegmentCount = 1024;
-
-/// An ICMP request and its reply get mirrored ports, so they form one flow. Other messages are one-way.
-std::array<uint16_t, 2> get_key_ports(const DecodedPacket& packet) {
-  if (packet.protocol != kIcmp && packet.protocol != kIcmpv6) [[likely]] {
-    return {packet.source_port, packet.destination_port};
-  }
-  const auto counterpart = get_icmp_counterpart_type(packet.protocol, packet.source_port);
-  return {packet.source_port, static_cast<uint16_t>(counterpart ? *counterpart : 256 + packet.destination_port)};
-}
-
-/// Orders the endpoints, so that both directions have one key. Any fixed order does.
-uint8_t get_source_index(const DecodedPacket& packet, std::array<uint16_t, 2> ports) {
-  if (ports[0] != ports[1]) [[likely]] {
-    return ports[0] > ports[1] ? 1 : 0;
-  }
-  const size_t address_bytes = packet.ip_version == 4 ? 4 : 16;
-  return std::memcmp(packet.addresses, packet.addresses + address_bytes, address_bytes) > 0 ? 1 : 0;
-}
+/// After this much input without a packet of its own, a flow has probably left the L2 cache.
+constexpr uint64_t kColdFlowInputBytes = 512U << 10;
 
 /// Removes the segments for which `is_taken(segment)` from `segments`, and returns them.
 template <class Predicate>
@@ -92,6 +76,8 @@ void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& or
   Flow* const found = flows_.find(key, source_index, packet);
   Flow& flow = found == nullptr ? create_flow(key, source_index, packet, time_ns) : *found;
   flow.is_recently_used = found == nullptr ? 0 : 1;
+  const bool is_cold = found != nullptr && origin.last_offset - flow.counters.last_offset >= kColdFlowInputBytes;
+  cold_packet_permille_ += (is_cold ? 31 : 0) - cold_packet_permille_ / 32;
   change_flow(flow, [&] {
     const Direction direction = flow.get_direction(source_index);
     if ((flow.has_waiting_segments() ||
@@ -394,7 +380,8 @@ void FlowTracker::add_datagram(Flow& flow, Direction direction, PacketBytes payl
   flow.count_payload(direction, payload.get_captured(), context_);
 }
 
-FlowSummary FlowTracker::summarize(const Flow& flow, FlowEndReason reason) const {
+FlowSummary FlowTracker::summarize(Flow& flow, FlowEndReason reason) const {
+  flow.complete_entropy();
   uint64_t due_clock_ns = context_.get_clock_ns();
   if (reason == FlowEndReason::kTimeout) {
     due_clock_ns = std::min(get_deadline_ns(flow), due_clock_ns);
@@ -505,6 +492,7 @@ void FlowTracker::save(ByteWriter& writer) const {
     const Timer& timer = timers_[index];
     const std::array<uint64_t, 2> order{timer.clock_ns, timer.serial_number};
     writer.write(&order, sizeof order);
+    timer.flow->complete_entropy();
     timer.flow->save(writer);
   }
   writer(timeout_clock_ns_);

@@ -22,6 +22,11 @@ class FlowTracker {
 
   void add_packet(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns);
 
+  const FlowTable& get_table() const { return flows_; }
+
+  /// Whether so many packets find their flow outside the cache that a FlowPrefetcher pays off.
+  bool has_cold_flows() const { return cold_packet_permille_ >= 125; }
+
   /// Whether `packet` has the next bytes of an open TCP flow.
   bool continues_connection(const DecodedPacket& packet) const;
 
@@ -95,7 +100,7 @@ class FlowTracker {
   /// Fills in a flow that has only its key, its index and its position in flows_.
   void start_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns);
   void add_datagram(Flow& flow, Direction direction, PacketBytes payload, int64_t time_ns);
-  FlowSummary summarize(const Flow& flow, FlowEndReason reason) const;
+  FlowSummary summarize(Flow& flow, FlowEndReason reason) const;
   void emit_flow_end(Flow& flow, FlowEndReason reason);
   void remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason);
   void evict_flow();
@@ -120,6 +125,8 @@ class FlowTracker {
   uint64_t timer_count_ = 0;
   /// When the last flow timed out, or 0.
   uint64_t timeout_clock_ns_ = 0;
+  /// A moving average of the packets whose flow has probably left the cache. No output or snapshot depends on it.
+  uint32_t cold_packet_permille_ = 0;
 };
 
 }  // namespace eagerpipe

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "stages/reassembly/capture_reader.h"
+#include "stages/reassembly/flow_prefetcher.h"
 #include "stages/reassembly/flow_tracker.h"
 #include "stages/reassembly/fragment_table.h"
 #include "stages/reassembly/time_jump_buffer.h"
@@ -137,8 +138,12 @@ class ReassemblyProcessor final : public StreamProcessor {
 
   /// Returns false, if the output is full, to be called again.
   bool read_items(ByteView& input, InputState state, const StageOutput& output) {
+    FlowPrefetcher prefetcher(reader_, flows_.get_table());
     for (CaptureReader::Item item; reader_.read_item(input, state, item);) {
       __builtin_prefetch(input.data() + std::min<size_t>(64, input.size()));  // The next packet's headers.
+      if (flows_.has_cold_flows()) {
+        prefetcher.prefetch_flows(input);
+      }
       handle_item(item);
       if (output.is_full()) {
         return false;

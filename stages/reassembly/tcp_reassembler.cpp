@@ -61,8 +61,15 @@ ByteView get_unacknowledged_bytes(const Flow& flow, Direction direction) {
 
 /// Keeps only the last `size` bytes, which are at most all.
 void trim_unacknowledged_bytes(Flow& flow, Direction direction, size_t size) {
-  if (const ByteView kept = get_unacknowledged_bytes(flow, direction); size < kept.size()) {
-    flow.extension->unacknowledged_bytes[direction] = Bytes(kept.end() - static_cast<ptrdiff_t>(size), kept.end());
+  if (size >= get_unacknowledged_bytes(flow, direction).size()) {
+    return;
+  }
+  Bytes& kept = flow.extension->unacknowledged_bytes[direction];
+  const auto start = kept.end() - static_cast<ptrdiff_t>(size);
+  if (4 * size >= kept.capacity()) {
+    kept.erase(kept.begin(), start);
+  } else {
+    kept = Bytes(start, kept.end());
   }
 }
 
@@ -86,7 +93,11 @@ void keep_unacknowledged_bytes(Flow& flow, Direction direction, ByteView bytes, 
     bytes = bytes.last(std::min(bytes.size(), kMinComparedBytes));
     discard_unacknowledged_bytes(flow, direction, kMinComparedBytes - bytes.size());
   }
-  append_bytes(flow.ensure_extension().unacknowledged_bytes[direction], bytes);
+  Bytes& kept = flow.ensure_extension().unacknowledged_bytes[direction];
+  if (kept.empty() && bytes.size() >= kMinComparedBytes / 4) {  // A receiver acknowledges every second full segment.
+    kept.reserve(std::max(bytes.size(), kMinComparedBytes));
+  }
+  append_bytes(kept, bytes);
 }
 
 /// Compares `bytes`, which start `repeated_bytes` before the direction's next byte, with the unacknowledged ones.
