@@ -84,9 +84,7 @@ void write_flow_members(const FlowFeaturesRecord& record, const Classification& 
   json.write_key("features").begin_object();
   json.write_key("version").write_integer(kFeatureVersion);
   json.write_key("values").begin_array();
-  for (const float value : record.features) {
-    json.write_float(value);
-  }
+  json.write_floats(record.features);
   json.end_array();
   json.end_object();
 

@@ -9,6 +9,7 @@ namespace eagerpipe {
 namespace {
 
 constexpr size_t kMaxEscapeBytes = 6;
+constexpr std::string_view kTimestampTemplate = R"("0000-00-00T00:00:00.000000+0000",)";
 
 char* copy_text(std::string_view text, char* output) {
   return std::copy(text.begin(), text.end(), output);
@@ -108,16 +109,22 @@ void JsonWriter::write_text(std::string_view text) {
   end_value(output);
 }
 
-void JsonWriter::write_float(float value) {
-  char* const output = reserve(kMaxNumberBytes + 1);
-  // Features are whole numbers, and integer formatting is several times faster.
-  if (std::abs(value) < 0x1p31F && static_cast<float>(static_cast<int32_t>(value)) == value) {
-    end_value(std::to_chars(output, output + kMaxNumberBytes, static_cast<int32_t>(value)).ptr);
-  } else if (std::isfinite(value)) {
-    end_value(std::to_chars(output, output + kMaxNumberBytes, value).ptr);
-  } else {
-    write_json("null");
+void JsonWriter::write_floats(std::span<const float> values) {
+  char* output = reserve(values.size() * (kMaxNumberBytes + 1));
+  for (const float value : values) {
+    // Features are whole numbers, and integer formatting is several times faster.
+    if (std::abs(value) < 0x1p31F && static_cast<float>(static_cast<int32_t>(value)) == value) [[likely]] {
+      const auto integer = static_cast<int32_t>(value);
+      *output = '-';
+      output = format_integer(std::abs(integer), output + (integer < 0 ? 1 : 0));
+    } else if (std::isfinite(value)) {
+      output = std::to_chars(output, output + kMaxNumberBytes, value).ptr;
+    } else {
+      output = copy_text("null", output);
+    }
+    *output++ = ',';
   }
+  size_ = output - buffer_.data();
 }
 
 void JsonWriter::write_hex(ByteView bytes) {
@@ -128,7 +135,7 @@ void JsonWriter::write_address(ByteView address) {
   char* output = copy_text("\"", reserve(sizeof R"("0000:0000:0000:0000:0000:0000:0000:0000",)"));
   if (address.size() == 4) {
     for (const uint8_t byte : address) {
-      output = copy_text(".", std::to_chars(output, output + 3, byte).ptr);
+      output = copy_text(".", format_integer(byte, output));
     }
   } else {
     for (size_t offset = 0; offset < 16; offset += 2) {
@@ -139,29 +146,34 @@ void JsonWriter::write_address(ByteView address) {
   end_value(output);
 }
 
-void JsonWriter::write_timestamp(int64_t time_ns) {
-  namespace chrono = std::chrono;
-  const auto time =
-      chrono::sys_time<chrono::microseconds>(chrono::floor<chrono::microseconds>(chrono::nanoseconds(time_ns)));
-  const auto day = chrono::floor<chrono::days>(time);
-  const chrono::year_month_day date(day);
+void JsonWriter::format_date(int64_t day_index) {
+  const std::chrono::year_month_day date{std::chrono::sys_days(std::chrono::days(day_index))};
   const auto year = static_cast<uint32_t>(static_cast<int>(date.year()));
+  copy_text(kTimestampTemplate.substr(0, date_text_.size()), date_text_.data());
+  format_two_digits(year / 100, &date_text_[1]);
+  format_two_digits(year % 100, &date_text_[3]);
+  format_two_digits(static_cast<unsigned>(date.month()), &date_text_[6]);
+  format_two_digits(static_cast<unsigned>(date.day()), &date_text_[9]);
+  day_index_ = day_index;
+}
+
+void JsonWriter::write_timestamp(int64_t time_ns) {
+  const auto time = std::chrono::floor<std::chrono::microseconds>(std::chrono::nanoseconds(time_ns));
+  const auto day = std::chrono::floor<std::chrono::days>(time);
+  if (day.count() != day_index_) [[unlikely]] {
+    format_date(day.count());
+  }
   const auto second = static_cast<uint32_t>((time - day).count() / 1'000'000);
   const auto microsecond = static_cast<uint32_t>((time - day).count() % 1'000'000);
-
-  constexpr std::string_view kTemplate = R"("0000-00-00T00:00:00.000000+0000",)";
-  char* const output = extend(kTemplate.size());
-  copy_text(kTemplate, output);
-  format_two_digits(year / 100, output + 1);
-  format_two_digits(year % 100, output + 3);
-  format_two_digits(static_cast<unsigned>(date.month()), output + 6);
-  format_two_digits(static_cast<unsigned>(date.day()), output + 9);
-  format_two_digits(second / 3600, output + 12);
-  format_two_digits(second / 60 % 60, output + 15);
-  format_two_digits(second % 60, output + 18);
-  format_two_digits(microsecond / 10'000, output + 21);
-  format_two_digits(microsecond / 100 % 100, output + 23);
-  format_two_digits(microsecond % 100, output + 25);
+  // The digits HH0MM0SS are added to the characters "00:00:00".
+  const uint64_t clock_text =
+      split_decimal_digits(second / 3600 * 1'000'000 + second / 60 % 60 * 1000 + second % 60) | 0x30303a30303a3030;
+  const uint64_t fraction_text = (split_decimal_digits(microsecond) | kZeroCharacters) >> 16;
+  char* const output = extend(kTimestampTemplate.size());
+  copy_text(kTimestampTemplate, output);
+  std::memcpy(output, date_text_.data(), date_text_.size());
+  std::memcpy(output + date_text_.size(), &clock_text, sizeof clock_text);
+  std::memcpy(output + kTimestampTemplate.find('.') + 1, &fraction_text, 6);
 }
 
 }  // namespace eagerpipe

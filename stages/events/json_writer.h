@@ -1,10 +1,13 @@
 #pragma once
 
+#include <array>
 #include <charconv>
 #include <cstring>
+#include <span>
 #include <string>
 
 #include "eagerpipe/bytes.h"
+#include "stages/events/decimal_digits.h"
 
 namespace eagerpipe {
 
@@ -61,13 +64,11 @@ class JsonWriter {
   /// Other control characters, C1 included, are JSON escapes, so a line is safe for terminals and for PostgreSQL.
   void write_text(std::string_view text);
 
-  void write_integer(uint64_t value) {
-    char* const output = reserve(kMaxNumberBytes + 1);
-    end_value(std::to_chars(output, output + kMaxNumberBytes, value).ptr);
-  }
+  void write_integer(uint64_t value) { end_value(format_integer(value, reserve(kMaxNumberBytes + 1))); }
 
   /// Writes the shortest decimal that reads back as `value`, or null if it is not finite.
-  void write_float(float value);
+  void write_float(float value) { write_floats({&value, 1}); }
+  void write_floats(std::span<const float> values);
   void write_boolean(bool value) { write_json(value ? "true" : "false"); }
   void write_hex(ByteView bytes);
   /// Writes 4 or 16 bytes as EVE does: IPv6 has eight groups of four digits.
@@ -79,6 +80,7 @@ class JsonWriter {
   static constexpr size_t kMaxNumberBytes = 24;
 
   void grow(size_t size);
+  void format_date(int64_t day_index);
 
   char* reserve(size_t size) {
     if (size >= buffer_.size() - size_) [[unlikely]] {
@@ -107,6 +109,9 @@ class JsonWriter {
 
   std::string buffer_;
   size_t size_ = 0;
+  /// The last timestamp's day since 1970, and its text from the quotation mark to the "T".
+  int64_t day_index_ = INT64_MIN;
+  std::array<char, 12> date_text_{};
 };
 
 }  // namespace eagerpipe

@@ -61,6 +61,24 @@ TEST(JsonWriter, FormatsTimestampsAsEve) {
   EXPECT_EQ(format(INT64_MIN), R"("1677-09-21T00:12:43.145224+0000")");
 }
 
+TEST(JsonWriter, ChangesTheDateBetweenTimestamps) {
+  JsonWriter json;
+  json.write_timestamp(86'399'999'999'999);
+  json.write_timestamp(86'400'000'000'000);
+  json.write_timestamp(1000);
+  EXPECT_EQ(json.get_value(), R"("1970-01-01T23:59:59.999999+0000","1970-01-02T00:00:00.000000+0000",)"
+                              R"("1970-01-01T00:00:00.000001+0000")");
+}
+
+TEST(JsonWriter, WritesIntegersAsTheStandardLibraryDoes) {
+  std::mt19937_64 random(1);
+  for (uint64_t index = 0; index < 20'000; ++index) {
+    for (const uint64_t value : {index, index * 10'000, index * 100'000'000 - 1, random() >> index % 64}) {
+      ASSERT_EQ(format_value(&JsonWriter::write_integer, value), std::to_string(value));
+    }
+  }
+}
+
 TEST(JsonWriter, WritesFloatsThatReadBackExactly) {
   std::mt19937 random(1);
   for (int index = 0; index < 10'000; ++index) {
