@@ -30,8 +30,12 @@ void clear_error_queue() {
 
 class TlsSocket final : public BasicSocket, private SocketHandler {
  public:
-  TlsSocket(EventLoop& loop, SSL_CTX* context, std::unique_ptr<Socket> inner, bool is_client)
-      : BasicSocket(loop), inner_(std::move(inner)), session_(SSL_new(context)), is_writer_waiting_(is_client) {
+  TlsSocket(EventLoop& loop, SSL_CTX* context, std::unique_ptr<Socket> inner, bool is_client, uint64_t records_per_key)
+      : BasicSocket(loop),
+        inner_(std::move(inner)),
+        session_(SSL_new(context)),
+        records_per_key_(records_per_key),
+        is_writer_waiting_(is_client) {
     BIO* bio = BIO_new(get_bio_method());
     EAGERPIPE_CHECK(session_ != nullptr && bio != nullptr);
     BIO_set_data(bio, this);
@@ -67,8 +71,7 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
     while (size < total_size && is_established_ && output_.empty()) {
       for (size_t batch_end = std::min(size + kBatchBytes, total_size); size < batch_end && is_established_;) {
         const ByteView record = take_record(current, buffers, std::min(kRecordBytes, batch_end - size));
-        size +=
-            check_result(SSL_write(session_.get(), record.data(), static_cast<int>(record.size()))) ? record.size() : 0;
+        size += write_record(record) ? record.size() : 0;
       }
       flush_output();
     }
@@ -136,6 +139,16 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
     return gathered;
   }
 
+  /// Returns false if the session has failed.
+  bool write_record(ByteView record) {
+    // OpenSSL sends the KeyUpdate message before the record. The peer counts its own records, so it is asked for none.
+    if (++record_count_ % records_per_key_ == 0 &&
+        !check_result(SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED))) {
+      return false;
+    }
+    return check_result(SSL_write(session_.get(), record.data(), static_cast<int>(record.size())));
+  }
+
   /// Returns false if the call that returned `result` needs more input or has failed.
   bool check_result(int result) {
     if (result > 0) {
@@ -199,6 +212,8 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
   OpenSslPointer<SSL, SSL_free> session_;
   /// Ciphertext that the inner socket has not taken.
   Bytes output_;
+  uint64_t records_per_key_;
+  uint64_t record_count_ = 0;
   bool is_established_ = false;
   bool is_writer_waiting_;
 };
@@ -213,8 +228,8 @@ void load_file(const std::filesystem::path& path, const std::function<int(const 
 
 }  // namespace
 
-TlsNetwork::TlsNetwork(EventLoop& loop, Network& inner, const TlsFiles& files)
-    : loop_(loop), inner_(inner), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+TlsNetwork::TlsNetwork(EventLoop& loop, Network& inner, const TlsFiles& files, uint64_t records_per_key)
+    : loop_(loop), inner_(inner), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free), records_per_key_(records_per_key) {
   SSL_CTX* context = context_.get();
   EAGERPIPE_CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
@@ -233,12 +248,13 @@ TlsNetwork::TlsNetwork(EventLoop& loop, Network& inner, const TlsFiles& files)
 
 std::unique_ptr<Listener> TlsNetwork::listen(size_t port_index, const Address& address, AcceptHandler handler) {
   return inner_.listen(port_index, address, [this, handler = std::move(handler)](std::unique_ptr<Socket> socket) {
-    handler(std::make_unique<TlsSocket>(loop_, context_.get(), std::move(socket), false));
+    handler(std::make_unique<TlsSocket>(loop_, context_.get(), std::move(socket), false, records_per_key_));
   });
 }
 
 std::unique_ptr<Socket> TlsNetwork::connect(size_t port_index, const Address& address) {
-  return std::make_unique<TlsSocket>(loop_, context_.get(), inner_.connect(port_index, address), true);
+  return std::make_unique<TlsSocket>(loop_, context_.get(), inner_.connect(port_index, address), true,
+                                     records_per_key_);
 }
 
 }  // namespace eagerpipe

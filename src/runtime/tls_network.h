@@ -24,8 +24,12 @@ struct TlsFiles {
 /// not authenticated here. See journal/tls.md.
 class TlsNetwork final : public Network {
  public:
-  /// Throws Error (kBadConfiguration) that names the file at fault.
-  TlsNetwork(EventLoop& loop, Network& inner, const TlsFiles& files);
+  /// RFC 8446, section 5.5, allows one AES-GCM key for 2^24.5 full records.
+  static constexpr uint64_t kRecordsPerKey = uint64_t{1} << 23;
+
+  /// A socket replaces its sending key after `records_per_key` records. Throws Error (kBadConfiguration) that names the
+  /// file at fault.
+  TlsNetwork(EventLoop& loop, Network& inner, const TlsFiles& files, uint64_t records_per_key = kRecordsPerKey);
 
   size_t get_port_count() const override { return inner_.get_port_count(); }
   std::unique_ptr<Listener> listen(size_t port_index, const Address& address, AcceptHandler handler) override;
@@ -35,6 +39,7 @@ class TlsNetwork final : public Network {
   EventLoop& loop_;
   Network& inner_;
   std::shared_ptr<ssl_ctx_st> context_;
+  uint64_t records_per_key_;
 };
 
 }  // namespace eagerpipe

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "runtime/certificates.h"
+#include "runtime/emulated_network.h"
 #include "sim/runtime/simulation.h"
 #include "tests/base/temporary_directory.h"
 #include "tests/runtime/test_peer.h"
@@ -56,6 +57,27 @@ TEST_F(TlsNetworkTest, TransfersInBothDirectionsAndDeliversAllBytesBeforeTheClos
   ASSERT_TRUE(simulation.run_until([&] { return server.close_reason.has_value(); }));
   EXPECT_EQ(server.received_bytes, 3'005'000);
   EXPECT_EQ(client.wrong_byte_count + server.wrong_byte_count, 0);
+}
+
+TEST_F(TlsNetworkTest, ReplacesItsKeyAfterTheRecordLimitAndLosesNothing) {
+  LinkEmulator emulator({.port_rates_mbit_s = {0}});
+  EmulatedNetwork counted_network(client_process, client_process, emulator);
+  TlsNetwork updating_network(client_process, counted_network, {files.authority}, 4);
+  client.attach(updating_network.connect(0, address));
+  simulation.run_for(100ms);
+  const uint64_t handshake_bytes = emulator.get_sent_bytes(0);
+  for (int i = 0; i < 20; ++i) {
+    client.send(100);
+    server.send(100);
+    simulation.run_for(10ms);
+  }
+  // A record adds 22 bytes to its content, and a KeyUpdate message has 5.
+  EXPECT_EQ(emulator.get_sent_bytes(0) - handshake_bytes, 20 * (100 + 22) + 20 / 4 * (5 + 22));
+  client.send(3'000'000);
+  ASSERT_TRUE(simulation.run_until([&] { return server.received_bytes == client.requested_bytes; }));
+  EXPECT_EQ(client.received_bytes, server.requested_bytes);
+  EXPECT_EQ(client.wrong_byte_count + server.wrong_byte_count, 0);
+  client.socket.reset();
 }
 
 TEST_F(TlsNetworkTest, ErrorOfAnotherOpenSslUserClosesNothing) {
