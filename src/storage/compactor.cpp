@@ -37,6 +37,8 @@ void Compactor::run() {
       moves_.pop_front();
     } else if (pending_read_count_ > 0) {
       return;
+    } else if (victim_ && has_unplanned_extents_) {
+      plan_moves();
     } else if (victim_) {
       finish_victim();
     } else {
@@ -134,6 +136,7 @@ uint64_t Compactor::sum_live_bytes() const {
 }
 
 void Compactor::plan_moves() {
+  has_unplanned_extents_ = false;
   Segment& segment = segments_.get_segment(victim_->sequence);
   if (segment.live_bytes == 0) {
     return;

@@ -25,6 +25,8 @@ class Compactor {
   void run();
   /// Frees the segments up to `sequence`, which is damaged.
   void free_damaged_segment(uint64_t sequence);
+  /// Extents have passed to another Entry, so the moves that were planned for them do nothing.
+  void invalidate_plan() { has_unplanned_extents_ = true; }
   uint64_t get_copied_bytes() const { return copied_bytes_; }
 
  private:
@@ -61,6 +63,7 @@ class Compactor {
   /// The last segment of the log when no retained segment was found sparse. The search repeats once per segment.
   uint64_t searched_sequence_ = 0;
   std::deque<Move> moves_;
+  bool has_unplanned_extents_ = false;
   std::list<PayloadRead> reads_;
   size_t pending_read_count_ = 0;
   uint64_t copied_bytes_ = 0;

@@ -33,6 +33,8 @@ struct Entry {
   bool is_live = true;
   /// The payload failed its checksum, and `extents` is empty.
   bool is_corrupt = false;
+  /// This holder got only the descriptor, and `extents` is empty. `fields.payload_bytes` is the real size, and not 0.
+  bool is_absent = false;
 
   void set_header(PartitionId partition, EntryIndex index, uint32_t epoch, const EntryHeader& header);
   /// Sets `fields` and `tail` from their concatenation, or throws FormatError.

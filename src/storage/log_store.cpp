@@ -19,7 +19,8 @@ constexpr size_t kMaxSpareEntryCount = 8192;
 constexpr uint64_t kLimitBytesPerHeaderByte = 16;
 
 uint64_t get_charge(const Entry& entry) {
-  return kEntryChargeBytes + entry.fields.metadata_bytes + get_payload_charge(entry.fields.payload_bytes);
+  return kEntryChargeBytes + entry.fields.metadata_bytes +
+         (entry.is_absent ? 0 : get_payload_charge(entry.fields.payload_bytes));
 }
 
 size_t get_record_bytes(const Entry& entry) {
@@ -137,6 +138,29 @@ void LogStore::set_header(PartitionId partition, const CopyHeader& header) {
   write_partition_record(partition);
 }
 
+EntryPointer LogStore::insert_absent_entry(ByteView descriptor) {
+  EntryPointer entry = create_entry();
+  entry->parse_descriptor(descriptor);
+  entry->is_absent = entry->fields.payload_bytes > 0;
+  entry->payload_id = entry->is_absent ? EntryRecord::kAbsentPayloadId : 0;
+  insert_entry(entry);
+  return entry;
+}
+
+void LogStore::discard_payload(const EntryPointer& entry) {
+  EAGERPIPE_CHECK(entry->is_live && !entry->is_corrupt);
+  if (entry->extents.empty()) {
+    return;
+  }
+  PartitionCopy& copy = partitions_[entry->fields.partition];
+  discard_extents(*entry);
+  copy.mark_absent(*entry);
+  entry->payload_id = EntryRecord::kAbsentPayloadId;
+  write_entry_record(*entry);
+  used_bytes_ -= get_payload_charge(entry->fields.payload_bytes);
+  copy.used_bytes -= get_payload_charge(entry->fields.payload_bytes);
+}
+
 void LogStore::drop_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index) {
   PartitionCopy& copy = partitions_[partition];
   copy.remove_range(first_index, end_index, [this](EntryPointer entry) { discard_entry(std::move(entry)); });
@@ -158,8 +182,20 @@ size_t LogStore::drop_last_entries(PartitionId partition, EntryIndex first_index
 }
 
 void LogStore::apply_releases(const EntryPointer& entry) {
-  partitions_[entry->fields.partition].apply_releases(
-      *entry, [this](EntryPointer released) { discard_entry(std::move(released)); });
+  LogPosition last_position = 0;
+  partitions_[entry->fields.partition].apply_releases(*entry, [&](EntryPointer released) {
+    last_position = std::max(last_position, released->record_position);
+    discard_entry(std::move(released));
+  });
+  // A released entry would reappear after a restart if its record stayed in the log longer than the releasing one's.
+  if (get_sequence(last_position) <= get_sequence(entry->record_position)) {
+    return;
+  }
+  if (entry->is_live) {
+    write_entry_record(*entry);
+  } else {
+    append_entry_record(*entry);
+  }
 }
 
 void LogStore::commit(PartitionId partition, EntryIndex index, absl::FunctionRef<void(const Entry&)> on_committed) {
@@ -171,7 +207,7 @@ void LogStore::commit(PartitionId partition, EntryIndex index, absl::FunctionRef
       return;
     }
     copy.header.committed_index = entry->fields.index;
-    copy.apply_releases(*entry, [this](EntryPointer released) { discard_entry(std::move(released)); });
+    apply_releases(entry);
     on_committed(*entry);
   }
 }
@@ -221,18 +257,22 @@ void LogStore::write_partition_record(PartitionId partition) {
   copy.has_logged_holes = copy.has_holes();
 }
 
-void LogStore::write_entry_record(Entry& entry) {
+LogPosition LogStore::append_entry_record(const Entry& entry) {
   PartitionCopy& copy = partitions_[entry.fields.partition];
+  const EntryRecord record{entry.payload_id, copy.header.committed_index};
+  copy.logged_header.committed_index = record.committed_index;
+  copy.logged_header.last_index = std::max(copy.logged_header.last_index, entry.fields.index);
+  return segments_.append_record(LogRecordType::kEntry, {view_object(record), view_object(entry.fields), entry.tail},
+                                 entry.fields);
+}
+
+void LogStore::write_entry_record(Entry& entry) {
   if (entry.record_position != 0) {
     remove_live_bytes(entry.record_position, get_record_bytes(entry));
   }
-  const EntryRecord record{entry.payload_id, copy.header.committed_index};
-  entry.record_position = segments_.append_record(
-      LogRecordType::kEntry, {view_object(record), view_object(entry.fields), entry.tail}, entry.fields);
+  entry.record_position = append_entry_record(entry);
   add_live_bytes(entry.record_position, get_record_bytes(entry));
   register_entry(entry, entry.record_position);
-  copy.logged_header.committed_index = record.committed_index;
-  copy.logged_header.last_index = std::max(copy.logged_header.last_index, entry.fields.index);
 }
 
 Extent LogStore::write_fragment(const Entry& entry, const FragmentRecord& record, ByteView prefix, const Slice& data) {
@@ -245,6 +285,7 @@ Extent LogStore::write_fragment(const Entry& entry, const FragmentRecord& record
 }
 
 void LogStore::insert_entry(EntryPointer entry) {
+  EAGERPIPE_CHECK(entry->fields.partition < partitions_.size());
   PartitionCopy& copy = partitions_[entry->fields.partition];
   if (const EntryIndex index = entry->fields.index; copy.get_corrupt_indexes().contains(index)) {
     // Recovery keeps the later record of an index, so no drop record is needed.
@@ -262,6 +303,24 @@ void LogStore::insert_entry(EntryPointer entry) {
     mark_corrupt(*entry);
   }
   copy.insert(std::move(entry));
+}
+
+void LogStore::attach_payload(Entry& entry, Entry& payload) {
+  EAGERPIPE_CHECK(payload.fields.payload_bytes == entry.fields.payload_bytes);
+  PartitionCopy& copy = partitions_[entry.fields.partition];
+  copy.mark_present(entry);
+  entry.payload_id = payload.payload_id;
+  entry.extents = payload.extents;
+  payload.extents.clear();
+  for (const Extent& extent : entry.extents) {
+    register_entry(entry, extent.position);
+  }
+  compactor_->invalidate_plan();
+  // Recovery keeps the later record of an index, and the earlier one stays in the log until this one is durable.
+  write_entry_record(entry);
+  used_bytes_ += get_payload_charge(entry.fields.payload_bytes);
+  copy.used_bytes += get_payload_charge(entry.fields.payload_bytes);
+  copy.end_position = segments_.get_end_position();
 }
 
 void LogStore::register_entry(const Entry& entry, LogPosition position) {
@@ -369,6 +428,16 @@ EntryPointer PayloadWriter::finish() {
   store_.used_bytes_ -= kEntryReservationBytes + get_payload_charge(reserved_bytes_);
   store_.insert_entry(entry_);
   return std::move(entry_);
+}
+
+bool PayloadWriter::supply_payload(const EntryPointer& entry) {
+  if (!entry || !entry->is_live || !entry->is_absent || is_corrupt()) {
+    return false;
+  }
+  store_.attach_payload(*entry, close_payload());
+  store_.used_bytes_ -= kEntryReservationBytes + get_payload_charge(reserved_bytes_);
+  std::exchange(entry_, nullptr)->is_live = false;
+  return true;
 }
 
 void PayloadWriter::write_fragment(const Slice& data) {

@@ -39,6 +39,11 @@ class LogStore {
 
   /// Replaces the partition's header and logs it.
   void set_header(PartitionId partition, const CopyHeader& header);
+  /// Adds an entry without its payload, as PayloadWriter::finish does with it. The caller has checked the space for
+  /// kEntryReservationBytes. An entry with an empty payload is not absent. Throws FormatError.
+  EntryPointer insert_absent_entry(ByteView descriptor);
+  /// Makes a live, intact entry absent, unless its payload is empty. After a crash it may have its payload again.
+  void discard_payload(const EntryPointer& entry);
   /// Deletes the entries in [first_index, end_index) permanently.
   void drop_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index);
   /// Drops the last `max_count` entries of that range, so that the others are still a prefix. Returns their number.
@@ -87,11 +92,15 @@ class LogStore {
   /// The space of the last record of `copy`, or 0 if compaction does not copy that record.
   static uint64_t compute_header_bytes(const PartitionCopy& copy);
   void write_partition_record(PartitionId partition);
+  /// Appends a record of `entry`, which counts as garbage, and returns its position.
+  LogPosition append_entry_record(const Entry& entry);
   /// Writes the record of a new entry, or moves that of an old one.
   void write_entry_record(Entry& entry);
   /// Writes a fragment and returns its extent, which is then live.
   Extent write_fragment(const Entry& entry, const FragmentRecord& record, ByteView prefix, const Slice& data);
   void insert_entry(EntryPointer entry);
+  /// Moves the extents of `payload`, an unfinished entry, to the absent `entry`.
+  void attach_payload(Entry& entry, Entry& payload);
   void register_entry(const Entry& entry, LogPosition position);
   void add_live_bytes(LogPosition position, size_t size) {
     segments_.get_segment(get_sequence(position)).live_bytes += size;
@@ -143,6 +152,9 @@ class PayloadWriter {
   Entry& close_payload();
   /// Adds the entry to its partition, which has no intact entry with that index. It replaces a corrupt one.
   EntryPointer finish();
+  /// Replaces close_payload and finish: the written bytes, all of that payload, become the payload of the absent
+  /// `entry`. Returns false, without a change, if the writer is corrupt, or `entry` is null, not live or not absent.
+  bool supply_payload(const EntryPointer& entry);
 
  private:
   friend class Compactor;

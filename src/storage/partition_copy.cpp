@@ -21,6 +21,9 @@ const PartitionCopy::Entries& PartitionCopy::get_entries() const {
 void PartitionCopy::insert_into_trees(RecentEntry recent) const {
   max_tree_index_ = std::max(max_tree_index_, recent.index);
   indexes_by_key_.insert(indexes_by_key_.end(), {recent.key, recent.index});
+  if (recent.entry->is_absent) {
+    absent_indexes_.insert(absent_indexes_.end(), recent.index);
+  }
   entries_.emplace_hint(entries_.end(), recent.index, std::move(recent.entry));
   EAGERPIPE_CHECK(entries_.size() == indexes_by_key_.size());
 }
@@ -69,12 +72,54 @@ EntryPointer PartitionCopy::find_next_entry(EntryIndex index) const {
   return recent == recent_entries_.end() ? nullptr : recent->entry;
 }
 
+EntryPointer PartitionCopy::find_next_absent_entry(EntryIndex index) const {
+  if (absent_count_ == 0) {
+    return nullptr;
+  }
+  if (index < max_tree_index_) {
+    if (const auto absent_index = absent_indexes_.upper_bound(index); absent_index != absent_indexes_.end()) {
+      return entries_.at(*absent_index);
+    }
+  }
+  const auto recent = std::find_if(find_recent_after(index), recent_entries_.cend(),
+                                   [](const RecentEntry& candidate) { return candidate.entry->is_absent; });
+  return recent == recent_entries_.end() ? nullptr : recent->entry;
+}
+
+void PartitionCopy::mark_absent(Entry& entry) {
+  EAGERPIPE_CHECK(!entry.is_absent && !entry.is_corrupt);
+  entry.is_absent = true;
+  ++absent_count_;
+  if (entry.fields.index <= max_tree_index_) {
+    absent_indexes_.insert(entry.fields.index);
+  }
+}
+
+void PartitionCopy::mark_present(Entry& entry) {
+  EAGERPIPE_CHECK(entry.is_absent);
+  forget_payload_state(entry);
+  entry.is_absent = false;
+}
+
+void PartitionCopy::forget_payload_state(const Entry& entry) {
+  if (entry.is_corrupt) {
+    corrupt_indexes_.erase(entry.fields.index);
+  } else if (entry.is_absent) {
+    --absent_count_;
+    if (entry.fields.index <= max_tree_index_) {
+      absent_indexes_.erase(entry.fields.index);
+    }
+  }
+}
+
 void PartitionCopy::mark_corrupt(Entry& entry) {
+  EAGERPIPE_CHECK(!entry.is_absent);
   entry.is_corrupt = true;
   corrupt_indexes_.insert(entry.fields.index);
 }
 
 void PartitionCopy::insert(EntryPointer entry) {
+  absent_count_ += entry->is_absent ? 1 : 0;
   RecentEntry recent{entry->fields.index, entry->fields.key, std::move(entry)};
   if (recent_entries_.size() == kMaxRecentEntryCount ||
       (!recent_entries_.empty() && recent.index > max_tree_index_ && recent.index <= recent_entries_.back().index)) {
@@ -92,7 +137,7 @@ void PartitionCopy::remove_range(EntryIndex first_index, EntryIndex end_index, R
   auto entry = entries_.lower_bound(first_index);
   while (entry != entries_.end() && entry->first < end_index) {
     indexes_by_key_.erase({entry->second->fields.key, entry->first});
-    corrupt_indexes_.erase(entry->first);
+    forget_payload_state(*entry->second);
     on_removed(std::move(entry->second));
     entry = entries_.erase(entry);
   }
@@ -118,9 +163,7 @@ void PartitionCopy::apply_releases(const Entry& entry, RemovalHandler on_removed
     }
     std::erase_if(recent_entries_, [](const RecentEntry& recent) { return recent.entry == nullptr; });
     for (EntryPointer& pointer : released) {
-      if (pointer->is_corrupt) {
-        corrupt_indexes_.erase(pointer->fields.index);
-      }
+      forget_payload_state(*pointer);
       on_removed(std::move(pointer));
     }
   }

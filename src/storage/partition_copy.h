@@ -55,7 +55,10 @@ class PartitionCopy {
   EntryPointer find_next_entry(EntryIndex index) const;
   /// Returns the indexes of the live entries whose payloads are lost.
   const absl::btree_set<EntryIndex>& get_corrupt_indexes() const { return corrupt_indexes_; }
-  /// Whether a live entry may be missing or is corrupt.
+  size_t get_absent_count() const { return absent_count_; }
+  /// The first live entry after `index` whose payload is absent, or null.
+  EntryPointer find_next_absent_entry(EntryIndex index) const;
+  /// Whether a live entry may be missing or is corrupt. An absent payload is no hole.
   bool has_holes() const { return !header.gap.is_empty() || !corrupt_indexes_.empty(); }
   /// Starts loading what the next insertion or commit changes.
   void prefetch_tail() const {
@@ -71,6 +74,10 @@ class PartitionCopy {
   void insert(EntryPointer entry);
   /// The entry is live here.
   void mark_corrupt(Entry& entry);
+  /// The entry is live here, and was intact.
+  void mark_absent(Entry& entry);
+  /// The entry is live here, and its payload was absent.
+  void mark_present(Entry& entry);
   void remove_range(EntryIndex first_index, EntryIndex end_index, RemovalHandler on_removed);
   /// The caller keeps `entry` allocated, because it may release itself.
   void apply_releases(const Entry& entry, RemovalHandler on_removed);
@@ -84,6 +91,8 @@ class PartitionCopy {
 
   void insert_into_trees(RecentEntry recent) const;
   void move_recent_entries() const;
+  /// Takes a removed entry out of the corrupt and the absent ones.
+  void forget_payload_state(const Entry& entry);
   std::vector<RecentEntry>::const_iterator find_recent_after(EntryIndex index) const;
 
   /// Ascending. Their indexes are above `max_tree_index_`.
@@ -92,7 +101,10 @@ class PartitionCopy {
   mutable EntryIndex max_tree_index_ = 0;
   mutable Entries entries_;
   mutable absl::btree_set<std::pair<uint64_t, EntryIndex>> indexes_by_key_;
+  /// Of the entries in the trees only.
+  mutable absl::btree_set<EntryIndex> absent_indexes_;
   absl::btree_set<EntryIndex> corrupt_indexes_;
+  size_t absent_count_ = 0;
 };
 
 }  // namespace eagerpipe

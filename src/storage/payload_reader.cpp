@@ -40,6 +40,7 @@ Slice attach_checksum(Slice bytes, std::span<const Extent> extents) {
 PayloadRead::PayloadRead(PayloadReader& reader, EntryPointer entry, uint64_t offset, size_t max_size, Handler handler,
                          bool bypasses_cache)
     : entry_(std::move(entry)),
+      payload_id_(entry_ ? entry_->payload_id : 0),
       offset_(offset),
       max_size_(max_size),
       handler_(std::move(handler)),
@@ -55,7 +56,8 @@ PayloadRead::~PayloadRead() {
 }
 
 const Extent* PayloadRead::find_extent() const {
-  if (!entry_ || !entry_->is_live || entry_->is_corrupt || offset_ >= entry_->fields.payload_bytes) {
+  if (!entry_ || !entry_->is_live || entry_->extents.empty() || entry_->payload_id != payload_id_ ||
+      offset_ >= entry_->fields.payload_bytes) {
     return nullptr;
   }
   return std::ranges::upper_bound(entry_->extents, offset_, {}, &Extent::payload_offset) - 1;

@@ -17,8 +17,8 @@ namespace eagerpipe {
 class PayloadReader;
 
 /// Reads up to `max_size` bytes of an entry's payload from `offset` on: the rest of that extent, and the whole extents
-/// after it that fit. The handler gets an empty slice if the entry is null, not live or corrupt. Destroying the read
-/// cancels it, also from the handler.
+/// after it that fit. The handler gets an empty slice if the entry is null, not live, corrupt or absent. Destroying
+/// the read cancels it, also from the handler.
 class PayloadRead {
  public:
   using Handler = std::function<void(Slice)>;
@@ -36,6 +36,8 @@ class PayloadRead {
   const Extent* find_extent() const;
 
   EntryPointer entry_;
+  /// A payload that is discarded and supplied again has other extents, so it ends the read.
+  uint64_t payload_id_;
   uint64_t offset_;
   size_t max_size_;
   Handler handler_;

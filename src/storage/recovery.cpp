@@ -323,8 +323,10 @@ class LogScanner {
       case LogRecordType::kDrop: {
         const auto drop = read_object<DropRecord>(record.body);
         get_partition(drop.partition).remove_range(drop.first_index, drop.end_index, [](const EntryPointer&) {});
-        // A dropped entry releases nothing. The others are applied after the scan.
-        releasing_entries_.erase(drop.partition);
+        // A dropped entry releases nothing.
+        PartitionCopy::Entries& releasing_entries = releasing_entries_[drop.partition];
+        releasing_entries.erase(releasing_entries.lower_bound(drop.first_index),
+                                releasing_entries.lower_bound(std::max(drop.first_index, drop.end_index)));
         damage_.forget_entries(drop.partition, drop.first_index, drop.end_index);
         break;
       }
@@ -368,6 +370,7 @@ class LogScanner {
     auto entry = std::make_shared<Entry>();
     entry->parse_descriptor(body.subspan(sizeof record));
     entry->payload_id = record.payload_id;
+    entry->is_absent = record.payload_id == EntryRecord::kAbsentPayloadId;
     entry->record_position = position;
     PartitionCopy& partition = get_partition(entry->fields.partition);
     const EntryIndex index = entry->fields.index;
@@ -413,7 +416,7 @@ class LogScanner {
     std::vector<EntryIndex> reclaimed_indexes;
     for (const auto& [index, entry] : partition.get_entries()) {
       const auto [payload_bytes, is_damaged] = attach_extents(*entry);
-      if (payload_bytes == entry->fields.payload_bytes) {
+      if (entry->is_absent || payload_bytes == entry->fields.payload_bytes) {
         continue;
       }
       if (is_damaged || log_.has_lost_records || has_lost_fragments_ || partition.has_logged_holes ||
@@ -433,7 +436,7 @@ class LogScanner {
   /// Returns the size of the payload's intact prefix, and whether a damaged fragment ends it.
   std::pair<uint64_t, bool> attach_extents(Entry& entry) const {
     uint64_t offset = 0;
-    while (offset < entry.fields.payload_bytes) {
+    while (!entry.is_absent && offset < entry.fields.payload_bytes) {
       const auto fragment = fragments_.find({entry.payload_id, static_cast<uint32_t>(offset)});
       if (fragment == fragments_.end() || fragment->second.is_damaged) {
         return {offset, fragment != fragments_.end()};
