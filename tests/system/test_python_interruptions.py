@@ -141,3 +141,34 @@ def test_other_chunks_after_an_interrupted_one_are_stored_even_if_equal(cluster,
     counts = read_delivery(cluster).counts
     assert counts.pop("other") == call_count
     assert set(counts.values()) == {1}
+
+
+@pytest.mark.parametrize("link_state", ["open", "timing_out"])
+def test_longer_chunks_after_interruptions_store_each_packet_once(cluster, tap, link_state):
+    """The caller sends all of its growing input from `position`, so consecutive calls are interrupted too."""
+    interrupted_lines, names, content = set(), [], PCAP_HEADER
+    for index in itertools.count():
+        names.append(f"query-{index}")
+        content += build_record(names[-1])
+        if tap._link:
+            prepare_link(tap, link_state)
+        if not interrupt_at_new_line(partial(tap.send_chunk, content[tap.position.byte_count :]), interrupted_lines):
+            break
+    assert tap.position.byte_count == len(content)
+    check_delivery(cluster, names)
+
+
+def test_shorter_repeat_of_an_accepted_chunk_is_refused(cluster, tap, monkeypatch):
+    first, second, run = build_record("first"), build_record("second"), tap._run
+
+    def run_and_interrupt(action):
+        run(action)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(tap, "_run", run_and_interrupt)
+        tap.send_chunk(first + second)
+    with pytest.raises(eagerpipe.Error, match="repeats only"):
+        tap.send_chunk(first)
+    tap.send_chunk(first + second + build_record("third"), is_last=True)
+    check_delivery(cluster, ["first", "second", "third"])

@@ -7,7 +7,7 @@ import time
 import weakref
 from collections.abc import Callable
 from functools import partial
-from typing import BinaryIO, Self
+from typing import BinaryIO, NamedTuple, Self
 
 from .cluster import MAP_POLL_INTERVAL_S, Cluster
 from .encoding import Error, Reader, pack, pack_string
@@ -47,6 +47,13 @@ class _OutdatedGenerationError(Error):
     """The tap cannot open the generation again, as when a later one exists."""
 
 
+class _Call(NamedTuple):
+    """A call of `send_chunk`, whose `data` lies in the stream just before `end`."""
+
+    data: bytes = b""
+    end: Position = Position()
+
+
 class Tap:
     """Opens the latest generation of `name`. Sending continues at `position`. It displaces no running tap."""
 
@@ -60,8 +67,8 @@ class Tap:
         self._generations: list[Generation] = []
         # What this object has sent of the generation's head. None if ingress takes no InputMapping.
         self._head: bytes | None = None
-        # The start and the end of the latest chunk. Unless that end is `position`, its call has raised an exception.
-        self._chunk_range = (self.position, self.position)
+        # Unless its end is `position`, it has raised an exception.
+        self._latest_call = _Call()
         self._cluster = cluster
         self._name = name
         self._tap_id = secrets.randbits(64) | 1
@@ -107,16 +114,17 @@ class Tap:
             self._run(lambda link: True)
 
     def send_chunk(self, data: bytes, is_last: bool = False) -> None:
-        """Returns once the chunk is accepted. After a call that has raised an exception, an equal chunk repeats it."""
+        """Returns once the chunk is accepted. After an exception, what starts with that call's `data` repeats it."""
         if not self._is_opened:
             raise Error(f"the next generation of {self._name!r} is not open; repeat open_next_generation")
-        start = self._find_chunk_start(data, is_last)
-        end = start.advance(data, is_last)
+        whole_data = bytes(data)
+        start, data, is_stored = self._remove_repeated_prefix(whole_data, is_last)
+        end = start if is_stored else start.advance(data, is_last)
         header = pack("QQIIq??Q", start.next_sequence, start.byte_count, len(data), 0, 0, is_last, False, end.checksum)
         mapping = self._extend_head(start.byte_count, data)
 
         def attempt(link: Link) -> bool:
-            if self._accepted_position == start:
+            if self._accepted_position != end:
                 if mapping.first_packet_end > start.byte_count:
                     link.send_item(_INPUT_MAPPING, pack(_INPUT_MAPPING_LAYOUT, *mapping))
                 link.send_item(_CHUNK_HEADER, header)
@@ -129,19 +137,29 @@ class Tap:
                     self._accepted_position = end
             return self._accepted_position == end
 
-        self._chunk_range = (start, end)
+        self._latest_call = _Call(whole_data, end)
         self._run(attempt)
         # A signal handler can raise before any statement, so only the last one marks the call as complete.
         self.position = end
 
-    def _find_chunk_start(self, data: bytes, is_last: bool) -> Position:
-        start, end = self._chunk_range
-        if end == self.position:
-            return end
+    def _remove_repeated_prefix(self, data: bytes, is_last: bool) -> tuple[Position, bytes, bool]:
+        """Returns where the chunk starts, the part of `data` that the stream lacks, and whether it needs no chunk."""
+        previous = self._latest_call
+        if previous.end == self.position:
+            return self.position, data, False
         # The exception may have left a part of the chunk, or its reply, on the link. A new one gives the position.
         self.disconnect()
         self._run(lambda link: True)
-        return start if start.advance(data, is_last) == end else self._accepted_position
+        start = self._accepted_position
+        stored = previous.data[: len(previous.data) - (previous.end.byte_count - start.byte_count)]
+        if data.startswith(stored):
+            return start, data[len(stored) :], data == stored and start == previous.end and is_last == start.is_closed
+        if data and stored.startswith(data):
+            raise Error(
+                f"the interrupted call has stored {len(stored)} bytes, but `data` repeats only {len(data)} of them; "
+                "send a chunk that starts with all of them"
+            )
+        return start, data, False
 
     def _extend_head(self, offset: int, data: bytes) -> InputMapping:
         """Without the first packet, no tap could tell a copy that is shorter than the head from new input."""
@@ -249,12 +267,12 @@ class Tap:
             generation, position = opened.read_number("I"), Position(*opened.read_numbers("QQQ?"))
             if opened.read_number("?"):
                 raise (Error if self._is_opened else ConnectionError)(f"another tap is sending stream {self._name!r}")
-            if self._is_opened and position not in (self._accepted_position, self._chunk_range[1]):
+            if self._is_opened and position not in (self._accepted_position, self._latest_call.end):
                 raise Error(f"stream {self._name!r} was changed while the tap was disconnected")
             self._generations, has_mappings = _read_generations(opened)
             if not self._is_opened:
                 self._head = b"" if has_mappings else None
-                self.position, self._chunk_range = position, (position, position)
+                self.position, self._latest_call = position, _Call(end=position)
             self.generation, self._accepted_position = generation, position
             self._is_opened = self._is_open_on_link = True
         return self._is_open_on_link
