@@ -70,8 +70,12 @@ std::vector<SendInput> open_inputs(const SendOptions& options) {
   for (const std::string& path : options.paths) {
     inputs.push_back(open_path(path, options.is_followed));
   }
-  for (const std::string& name : options.interfaces) {
-    inputs.push_back({.stream_name = name, .live_input = open_interface_input(name, options.filter)});
+  if (!options.interfaces.empty() && !options.stream_name.empty()) {
+    inputs.push_back({.live_input = open_interface_input(options.interfaces, options.filter)});
+  } else {
+    for (const std::string& name : options.interfaces) {
+      inputs.push_back({.stream_name = name, .live_input = open_interface_input({name}, options.filter)});
+    }
   }
   for (const std::string& text : options.connect_addresses) {
     inputs.push_back(
@@ -163,7 +167,8 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       "  eagerpipe send --cluster DIR --follow /var/captures");
   add_cluster_option(*command, options->cluster);
   command->add_option("INPUT", options->paths, "pcap or pcapng files (plain, gzip, zstd) or directories; - is stdin");
-  command->add_option("--stream", options->stream_name, "The name of the only input; default: its base name");
+  command->add_option("--stream", options->stream_name,
+                      "The name of the only input, or of all interfaces, which it merges; default: the base name");
   command->add_option("--chunk-bytes", options->settings.chunk_bytes, "Maximum chunk size")
       ->transform(CLI::AsSizeValue(true))
       ->check(CLI::Range(1U, kMaxChunkBytes))

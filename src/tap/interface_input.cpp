@@ -2,76 +2,83 @@
 #include <array>
 #include <cstring>
 #include <memory>
+#include <vector>
 
 #include <fmt/core.h>
-#include <pcap/pcap.h>
 #include <poll.h>
 
 #include "base/error.h"
 #include "tap/live_input.h"
+#include "tap/network_interface.h"
 #include "tap/stream_capture.h"
 
 namespace eagerpipe {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+using Packet = NetworkInterface::Packet;
 
-constexpr int kSnapshotBytes = 262'144;
-constexpr int kKernelBufferBytes = 64 << 20;
-/// The kernel hands over a block of packets at the latest after this time.
-constexpr int kBlockTimeoutMs = 10;
-constexpr uint32_t kRawIpLinkType = 101;
-constexpr Duration kStatisticsInterval = 100ms;
+constexpr Duration kStatisticsInterval = 500ms;
+/// An interface without a packet has handed over all that it captured this long ago. The other interfaces' packets wait
+/// in their kernel buffers meanwhile, which hold 54 ms at 10 Gb/s.
+constexpr Duration kMaxDeliveryDelay = 4 * NetworkInterface::kBlockTimeout;
+/// After the request to stop, the last packets have been handed over and merged within this time.
+constexpr Duration kStopDelay = 100ms;
+
+Duration get_wall_time() {
+  return std::chrono::system_clock::now().time_since_epoch();
+}
 
 template <size_t WordCount>
-void write_record(StreamCapture& capture, const std::array<uint32_t, WordCount>& header, ByteView body) {
+size_t write_record(StreamCapture& capture, const std::array<uint32_t, WordCount>& header, ByteView body) {
   const MutableByteView space = capture.get_space(sizeof header + body.size());
   std::memcpy(space.data(), header.data(), sizeof header);
   std::copy_n(body.data(), body.size(), space.data() + sizeof header);
   capture.commit(space.size());
+  return space.size();
 }
 
-class InterfaceCapture {
+/// Spools the packets of one or more interfaces as one capture. They share this host's clock, so they are merged by
+/// their timestamps.
+class InterfaceInput {
  public:
-  InterfaceCapture(std::string name, const std::string& filter) : name_(std::move(name)) {
-    std::array<char, PCAP_ERRBUF_SIZE> message{};
-    handle_.reset(pcap_create(name_.c_str(), message.data()));
-    if (handle_ == nullptr) {
-      throw_error(message.data());
+  InterfaceInput(const std::vector<std::string>& names, const std::string& filter) {
+    for (const std::string& name : names) {
+      if (std::ranges::count(names, name) > 1) {
+        throw Error(ExitCode::kUsage, fmt::format("--interface {:?} is given twice", name));
+      }
+      sources_.push_back({{name, filter}});
+      if (sources_.back().interface.get_link_type() != sources_.front().interface.get_link_type()) {
+        throw Error(ExitCode::kUsage,
+                    fmt::format("interfaces {:?} and {:?} have different link types; send them without --stream",
+                                names.front(), name));
+      }
     }
-    pcap_set_snaplen(handle_.get(), kSnapshotBytes);
-    pcap_set_promisc(handle_.get(), 1);
-    pcap_set_timeout(handle_.get(), kBlockTimeoutMs);
-    pcap_set_buffer_size(handle_.get(), kKernelBufferBytes);
-    require(pcap_set_tstamp_precision(handle_.get(), PCAP_TSTAMP_PRECISION_NANO));
-    require(pcap_activate(handle_.get()));
-    require(pcap_setnonblock(handle_.get(), 1, message.data()));
-    bpf_program program{};
-    require(pcap_compile(handle_.get(), &program, filter.c_str(), 1, PCAP_NETMASK_UNKNOWN));
-    const int status = pcap_setfilter(handle_.get(), &program);
-    pcap_freecode(&program);
-    require(status);
   }
 
   void run(const LiveContext& context) {
     SpoolWriter& writer = context.writer;
     StreamCapture capture(writer, StreamCapture::Kind::kInterface);
-    const int data_link = pcap_datalink(handle_.get());
-    const uint32_t link_type = data_link == DLT_RAW ? kRawIpLinkType : data_link;
+    const uint32_t link_type = sources_.front().interface.get_link_type();
     // Nanoseconds, version 2.4.
-    write_record(capture, std::array<uint32_t, 6>{0xa1b23c4d, 0x00040002, 0, 0, kSnapshotBytes, link_type}, {});
+    write_record(capture,
+                 std::array<uint32_t, 6>{0xa1b23c4d, 0x00040002, 0, 0, NetworkInterface::kSnapshotBytes, link_type},
+                 {});
     for (TimePoint next_count_time; !context.is_stopping;) {
-      if (writer.has_space()) {
-        wait_for_packets(writer.run_timers());
-        const bool is_idle = read_packets(capture, writer.get_read_bytes()) == 0;
-        if (const std::optional<int64_t> time_ns = capture.find_quiet_time_ns(); is_idle && time_ns) {
+      if (!writer.has_space()) {
+        // Drops are counted afterwards, because their counts would fill the spool further.
+        writer.wait_for_release();
+        continue;
+      }
+      if (read_packets(capture, writer.get_read_bytes()) < writer.get_read_bytes()) {
+        if (const std::optional<int64_t> time_ns = capture.find_quiet_time_ns(); time_ns && !is_holding_packet_) {
           writer.advance_time(*time_ns);
         }
+        wait_for_packets(writer.run_timers() * 1ms);
       } else {
-        writer.wait_for_release();
+        writer.run_timers();
       }
-      // While the spool is full, the count would otherwise fill it further.
-      if (const TimePoint now = Clock::now(); now >= next_count_time && writer.has_space()) {
+      if (const TimePoint now = Clock::now(); now >= next_count_time) {
         count_dropped_packets(writer);
         next_count_time = now + kStatisticsInterval;
       }
@@ -82,78 +89,97 @@ class InterfaceCapture {
   }
 
  private:
-  [[noreturn]] void throw_error(std::string_view cause) const {
-    throw Error(ExitCode::kBadInput, fmt::format("cannot capture on interface {:?}: {}", name_, cause));
-  }
+  struct Source {
+    NetworkInterface interface;
+    bool has_reported_drops = false;
+  };
 
-  void require(int status) const {
-    if (status < 0) {
-      const std::string_view detail = pcap_geterr(handle_.get());
-      throw_error(detail.empty() ? pcap_statustostr(status) : detail);
+  /// A held packet becomes due without further input, and its interface would end the wait at once.
+  void wait_for_packets(Duration timeout) {
+    std::vector<pollfd> requests;
+    for (const Source& source : sources_) {
+      requests.push_back({.fd = is_holding_packet_ ? -1 : source.interface.get_descriptor(), .events = POLLIN});
     }
+    ::poll(requests.data(), requests.size(), static_cast<int>((is_holding_packet_ ? 1ms : timeout) / 1ms));
   }
 
-  void wait_for_packets(int timeout_ms) const {
-    pollfd request{.fd = pcap_get_selectable_fd(handle_.get()), .events = POLLIN};
-    ::poll(&request, 1, timeout_ms);
+  /// Returns the interface with the oldest packet; null if there is none, or another may still deliver an older one.
+  NetworkInterface* find_next_interface() {
+    NetworkInterface* oldest = nullptr;
+    Duration oldest_time = Duration::max();
+    Duration complete_time = Duration::max();
+    const Duration now = sources_.size() > 1 ? get_wall_time() : Duration();
+    for (Source& source : sources_) {
+      if (const Packet* const packet = source.interface.peek_packet(); packet == nullptr) {
+        complete_time = now - kMaxDeliveryDelay;
+      } else if (packet->time < oldest_time) {
+        oldest = &source.interface;
+        oldest_time = packet->time;
+      }
+    }
+    // A packet from the future was captured before a step back of the clock.
+    is_holding_packet_ = oldest != nullptr && oldest_time > complete_time && oldest_time < now + kMaxDeliveryDelay;
+    return is_holding_packet_ ? nullptr : oldest;
   }
 
-  /// Spools packets until there is none or they have `max_bytes`, and returns their bytes.
+  /// Spools packets until none is due or they have `max_bytes`, and returns their bytes.
   size_t read_packets(StreamCapture& capture, size_t max_bytes) {
     size_t size = 0;
-    while (size < max_bytes) {
-      pcap_pkthdr* header = nullptr;
-      const uint8_t* bytes = nullptr;
-      const int status = pcap_next_ex(handle_.get(), &header, &bytes);
-      if (status <= 0) {
-        capture.write_records();
-        require(status);
-        return size;
+    try {
+      for (NetworkInterface* interface = nullptr; size < max_bytes && (interface = find_next_interface()) != nullptr;) {
+        const Packet& packet = *interface->peek_packet();
+        const std::array<uint32_t, 4> header{static_cast<uint32_t>(packet.time / 1s),
+                                             static_cast<uint32_t>((packet.time % 1s).count()),
+                                             static_cast<uint32_t>(packet.bytes.size()), packet.original_bytes};
+        size += write_record(capture, header, packet.bytes);
+        interface->pop_packet();
       }
-      const std::array<uint32_t, 4> record{static_cast<uint32_t>(header->ts.tv_sec),
-                                           static_cast<uint32_t>(header->ts.tv_usec), header->caplen, header->len};
-      write_record(capture, record, {bytes, header->caplen});
-      size += sizeof record + header->caplen;
+    } catch (const Error&) {
+      capture.write_records();
+      throw;
     }
     capture.write_records();
     return size;
   }
 
   /// Spools what the kernel had at the request to stop, which libpcap's statistics do not count as dropped. That is at
-  /// most its buffer, so the spool's limit does not apply.
+  /// most its buffers, so the spool's limit does not apply.
   void read_buffered_packets(StreamCapture& capture, const SpoolWriter& writer) {
-    const TimePoint last_block_time = Clock::now() + kStatisticsInterval;
-    for (size_t total_bytes = 0; total_bytes < kKernelBufferBytes;) {
-      const bool is_last_block_ready = Clock::now() >= last_block_time;
+    const TimePoint end_time = Clock::now() + kStopDelay;
+    for (size_t total_bytes = 0; total_bytes < sources_.size() * NetworkInterface::kKernelBufferBytes;) {
+      const bool is_last_block_ready = Clock::now() >= end_time;
       const size_t size = read_packets(capture, writer.get_read_bytes());
       total_bytes += size;
       if (size < writer.get_read_bytes()) {
         if (is_last_block_ready) {
           return;
         }
-        wait_for_packets(kBlockTimeoutMs);
+        wait_for_packets(NetworkInterface::kBlockTimeout);
       }
     }
   }
 
   void count_dropped_packets(SpoolWriter& writer) {
-    pcap_stat statistics{};
-    require(pcap_stats(handle_.get(), &statistics));
-    const uint32_t dropped_count = statistics.ps_drop + statistics.ps_ifdrop;
-    writer.add_dropped_packets(dropped_count - std::exchange(dropped_count_, dropped_count));
+    for (Source& source : sources_) {
+      const uint64_t count = source.interface.take_drop_count();
+      writer.add_dropped_packets(count);
+      if (count > 0 && !std::exchange(source.has_reported_drops, true)) {
+        Reporter::print_notice(fmt::format("interface {:?} has begun to drop packets; `stream describe` has the count",
+                                           source.interface.get_name()));
+      }
+    }
   }
 
-  std::string name_;
-  std::unique_ptr<pcap_t, decltype(&pcap_close)> handle_{nullptr, pcap_close};
-  /// Wraps around, as libpcap's counters do.
-  uint32_t dropped_count_ = 0;
+  std::vector<Source> sources_;
+  /// The last find_next_interface has found a packet that is not due yet.
+  bool is_holding_packet_ = false;
 };
 
 }  // namespace
 
-LiveInput open_interface_input(const std::string& name, const std::string& filter) {
-  const auto capture = std::make_shared<InterfaceCapture>(name, filter);
-  return {LiveInput::Kind::kStream, [capture](const LiveContext& context) { capture->run(context); }};
+LiveInput open_interface_input(const std::vector<std::string>& names, const std::string& filter) {
+  const auto input = std::make_shared<InterfaceInput>(names, filter);
+  return {LiveInput::Kind::kStream, [input](const LiveContext& context) { input->run(context); }};
 }
 
 }  // namespace eagerpipe

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/identifiers.h"
 #include "tap/reporter.h"
@@ -51,7 +52,7 @@ LiveInput open_directory_input(const std::filesystem::path& directory, bool is_f
 /// PCAP-over-IP: one TCP connection, or with `is_followed` any number.
 LiveInput open_connecting_input(const Address& address, bool is_followed);
 LiveInput open_listening_input(const Address& address, bool is_followed, bool is_remote_allowed);
-/// `filter` is a pcap-filter(7) expression, or empty.
-LiveInput open_interface_input(const std::string& name, const std::string& filter);
+/// Merges the interfaces' packets in time order. `filter` is a pcap-filter(7) expression, or empty.
+LiveInput open_interface_input(const std::vector<std::string>& names, const std::string& filter);
 
 }  // namespace eagerpipe
