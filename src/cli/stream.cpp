@@ -44,12 +44,12 @@ void print_streams(const std::vector<json>& streams, const std::string& format) 
     return fmt::print("{}\n", json(streams).dump(2, ' ', true));
   }
   std::vector<TableRow> rows = {
-      {"TENANT", "NAME", "GENERATION", "STATE", "CHUNKS", "RESULTS", "BYTES", "RATE", "PROBLEM"}};
+      {"TENANT", "NAME", "GENERATION", "STATE", "CHUNKS", "RESULTS", "BYTES", "RATE", "DROPPED", "PROBLEM"}};
   for (const json& stream : streams) {
     rows.push_back({stream["tenant"], stream["name"], stream["generation"].dump(), stream["state"],
                     stream["accepted_count"].dump(), stream["result_count"].dump(),
                     format_bytes(stream["accepted_bytes"]), format_bytes(stream["bytes_per_s"]) + "/s",
-                    stream["problem"]});
+                    stream["dropped_packet_count"].dump(), stream["problem"]});
   }
   fmt::print("{}", format_table(std::move(rows)));
 }

@@ -267,9 +267,10 @@ class HealthChecker {
   void check_streams() {
     for (const auto& [field, description] :
          {std::pair("disconnected_stream_count", "open streams have no tap; see `stream list`"),
-          std::pair("quarantined_chunk_count", "chunks are quarantined; see `quarantine list`")}) {
+          std::pair("quarantined_chunk_count", "chunks are quarantined; see `quarantine list`"),
+          std::pair("dropped_packet_count", "packets were dropped at taps since ingress started; see `stream list`")}) {
       if (const double count = snapshot_.sum_shards(std::string(kIngressRole), "role", field); count > 0) {
-        health_.warnings.push_back(fmt::format("{} {}", count, description));
+        health_.warnings.push_back(fmt::format("{:.0f} {}", count, description));
       }
     }
   }
@@ -294,6 +295,11 @@ class HealthChecker {
         report(ExitCode::kDegraded, "generation {} of stream {:?} of tenant {} has stalled for {:.0f} s: {}",
                stream["generation"].dump(), stream["name"].get<std::string>(), stream["tenant"].get<std::string>(),
                stream["stall_s"].get<double>(), stream["reason"].get<std::string>());
+      }
+      for (const json& stream : role.contains("streams_with_drops") ? role["streams_with_drops"] : json()) {
+        health_.warnings.push_back(fmt::format("the tap of stream {:?} of tenant {} has dropped {} packets",
+                                               stream["name"].get<std::string>(), stream["tenant"].get<std::string>(),
+                                               stream["dropped_packet_count"].dump()));
       }
       for (const json& limit : role.contains("limited_tenants") ? role["limited_tenants"] : json()) {
         health_.warnings.push_back(fmt::format("node {} refuses chunks of tenant {}: {}", name,

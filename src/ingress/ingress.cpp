@@ -272,7 +272,8 @@ IngressStream* Ingress::find_latest_stream(const std::string& tenant, const std:
                                  .finish_time_s = tombstone->finish_time_s,
                                  .final_position = tombstone->final_position,
                                  .is_aborted = tombstone->is_aborted,
-                                 .input_mapping = tombstone->input_mapping});
+                                 .input_mapping = tombstone->input_mapping,
+                                 .tap = {.dropped_packet_count = tombstone->dropped_packet_count}});
   stream->get_log().finish_loading();
   IngressStream& restored = add_stream(std::move(stream));
   restored.recover();
@@ -407,6 +408,7 @@ void Ingress::on_committed(PartitionId /*partition*/, const EntryView& entry) {
     if (const StoredChunk* chunk = log.find_chunk(sequence);
         chunk != nullptr && log.get_accepted_position().next_sequence > sequence) {
       counters_.dropped_packet_count += chunk->header.chunk.dropped_packet_count;
+      stream->second->record_dropped_packets(chunk->header.chunk);
     }
   }
 }

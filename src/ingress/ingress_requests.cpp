@@ -10,7 +10,7 @@ namespace eagerpipe {
 namespace {
 
 constexpr Duration kStallReportTime = 3s;
-constexpr size_t kMaxListedStallCount = 20;
+constexpr size_t kMaxListedStreamCount = 20;
 
 bool is_disconnected(const IngressStream& stream) {
   return stream.get_tap() == nullptr && !stream.get_log().get_appended_position().is_closed;
@@ -21,12 +21,14 @@ nlohmann::json describe_identity(const StreamInfo& info) {
 }
 
 /// A stream that has no route and no chunk without a result.
-nlohmann::json describe_position(const StreamInfo& info, PartitionId partition, const StreamPosition& position) {
+nlohmann::json describe_position(const StreamInfo& info, PartitionId partition, const StreamPosition& position,
+                                 uint64_t dropped_packet_count) {
   nlohmann::json entry = describe_identity(info);
   entry.update({{"partition", partition},
                 {"state", "finished"},
                 {"accepted_count", position.next_sequence},
                 {"accepted_bytes", position.byte_count},
+                {"dropped_packet_count", dropped_packet_count},
                 {"result_count", position.next_sequence},
                 {"checkpoint_count", position.next_sequence},
                 {"pipeline_version", 0},
@@ -46,7 +48,8 @@ bool is_problem_over(const IngressStream& stream) {
 
 nlohmann::json describe_stream(const IngressStream& stream) {
   const StreamLog& log = stream.get_log();
-  nlohmann::json entry = describe_position(log.get_record().info, log.get_partition(), log.get_accepted_position());
+  nlohmann::json entry = describe_position(log.get_record().info, log.get_partition(), log.get_accepted_position(),
+                                           log.get_record().tap.dropped_packet_count);
   if (!log.is_finished()) {
     entry["state"] = log.get_accepted_position().is_closed ? "closed" : "open";
     entry["result_count"] = stream.get_result_count();
@@ -189,6 +192,7 @@ nlohmann::json Ingress::abort_stream(const nlohmann::json& arguments) {
 
 nlohmann::json Ingress::get_status() const {
   nlohmann::json stalled_streams = nlohmann::json::array();
+  nlohmann::json streams_with_drops = nlohmann::json::array();
   uint64_t stream_count = 0;
   uint64_t stalled_count = 0;
   uint64_t disconnected_count = 0;
@@ -199,7 +203,13 @@ nlohmann::json Ingress::get_status() const {
     disconnected_count += is_disconnected(*stream) ? 1 : 0;
     quarantined_count += stream->get_log().get_quarantines().size();
     backlog_bytes += stream->get_backlog_bytes();
-    if (stream->get_reported_stall_time() > kStallReportTime && ++stalled_count <= kMaxListedStallCount) {
+    if (const StreamRecord& record = stream->get_log().get_record();
+        record.tap.dropped_packet_count > 0 && !stream->get_log().is_finished() &&
+        streams_with_drops.size() < kMaxListedStreamCount) {
+      streams_with_drops.emplace_back(describe_identity(record.info))["dropped_packet_count"] =
+          record.tap.dropped_packet_count;
+    }
+    if (stream->get_reported_stall_time() > kStallReportTime && ++stalled_count <= kMaxListedStreamCount) {
       nlohmann::json& entry = stalled_streams.emplace_back(describe_identity(stream->get_log().get_record().info));
       entry["stall_s"] = to_seconds(stream->get_reported_stall_time());
       const std::string& problem = stream->get_routes().get_problem();
@@ -216,6 +226,7 @@ nlohmann::json Ingress::get_status() const {
           {"disconnected_stream_count", disconnected_count},
           {"quarantined_chunk_count", quarantined_count},
           {"dropped_packet_count", counters_.dropped_packet_count},
+          {"streams_with_drops", streams_with_drops},
           {"chunk_count", counters_.chunk_count},
           {"received_bytes", counters_.received_bytes},
           {"backlog_bytes", backlog_bytes},
@@ -257,7 +268,7 @@ nlohmann::json Ingress::list_streams(const nlohmann::json& arguments, std::vecto
           tombstone.key == key ? StreamInfo{tenant, name, tombstone.info.generation} : tombstone.info;
       if (!info.name.empty() && is_selected(info) && !tombstones_.is_expired(partition, tombstone.finish_time_s) &&
           !streams_.contains({info.tenant, info.name, info.generation})) {
-        list.push_back(describe_position(info, partition, tombstone.final_position));
+        list.push_back(describe_position(info, partition, tombstone.final_position, tombstone.dropped_packet_count));
       }
     });
   }

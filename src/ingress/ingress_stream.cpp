@@ -12,6 +12,8 @@ namespace eagerpipe {
 
 /// A running tap reconnects within this time after a failover or a lost link.
 constexpr Duration kReconnectTime = 4s;
+/// Limits the log entries that waiting taps cause.
+constexpr Duration kReservationLogInterval = 100ms;
 
 IngressStream::IngressStream(Ingress& ingress, PartitionId partition, uint64_t id)
     : ingress_(ingress),
@@ -38,7 +40,12 @@ const ShardContext& IngressStream::get_context() const {
 void IngressStream::recover() {
   // A tap that an earlier primary has missed for seconds is not merely following its partition.
   if (log_.get_record().disconnected_time.wall_time_s == 0) {
-    reservation_end_time_ = get_context().loop.get_time() + kReconnectTime;
+    reservation_end_time_ = get_context().loop.get_time() + kReconnectTime - log_.get_record().tap.reserved_ms * 1ms;
+  }
+  // The previous primary may have failed between a chunk's commit and that of its count.
+  for (uint64_t sequence = log_.get_checkpoint().position.next_sequence;
+       const StoredChunk* chunk = log_.find_chunk(sequence); ++sequence) {
+    record_dropped_packets(chunk->header.chunk);
   }
   const PartitionInfo& partition = get_context().map.get().ingress_partitions[log_.get_partition()];
   result_count_ = log_.get_checkpoint().position.next_sequence;
@@ -108,6 +115,15 @@ void IngressStream::handle_commit(const EntryView& entry) {
   }
   if (tap_ != nullptr) {
     tap_->handle_commit();
+  }
+}
+
+void IngressStream::record_dropped_packets(const ChunkInfo& chunk) {
+  if (chunk.dropped_packet_count > 0 && chunk.sequence >= log_.get_record().tap.drop_end_sequence) {
+    log_.update_record([&chunk](StreamRecord& record) {
+      record.tap.dropped_packet_count += chunk.dropped_packet_count;
+      record.tap.drop_end_sequence = chunk.sequence + 1;
+    });
   }
 }
 
@@ -221,6 +237,12 @@ bool IngressStream::check_in_use(uint64_t tap_id) {
   // Only a tap that waits already is kept out after a lost link, so a killed tap's successor starts at once.
   if (tap_ != nullptr) {
     reservation_end_time_ = now + kReconnectTime;
+  } else if (now < reservation_end_time_) {
+    // The next primary continues this reservation, so frequent changes of the primary cannot starve the waiting tap.
+    const auto reserved_ms = static_cast<uint32_t>((now + kReconnectTime - reservation_end_time_) / 1ms);
+    if (reserved_ms >= log_.get_record().tap.reserved_ms + kReservationLogInterval / 1ms) {
+      log_.update_record([reserved_ms](StreamRecord& record) { record.tap.reserved_ms = reserved_ms; });
+    }
   }
   return now < reservation_end_time_;
 }

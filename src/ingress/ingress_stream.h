@@ -63,6 +63,8 @@ class IngressStream {
   void prefetch_for_progress(size_t depth) const;
   void prefetch_for_maintenance() const;
   void handle_commit(const EntryView& entry);
+  /// Adds an accepted chunk's drop count to the stream's TapRecord, unless that has it.
+  void record_dropped_packets(const ChunkInfo& chunk);
   void run_maintenance();
   /// Ends the stream with an empty last chunk, and refuses its tap from now on.
   void close();

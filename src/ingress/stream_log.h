@@ -8,6 +8,7 @@
 #include "base/containers.h"
 #include "base/ring_queue.h"
 #include "ingress/durable_clock.h"
+#include "ingress/tap_record.h"
 #include "protocol/route_messages.h"
 #include "protocol/tap_messages.h"
 #include "replication/replicated_log.h"
@@ -55,6 +56,7 @@ struct StreamRecord {
   DurableClock::Reading disconnected_time;
   StreamEpoch creation_epoch;
   InputMapping input_mapping;
+  TapRecord tap;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -66,6 +68,7 @@ struct StreamRecord {
     serialize_appended(archive, analysis_revision, disconnected_time);
     serialize_appended(archive, input_mapping);
     serialize_appended(archive, creation_epoch);
+    serialize_appended(archive, tap);
   }
 };
 

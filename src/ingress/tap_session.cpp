@@ -265,6 +265,7 @@ TapSession::Outcome TapSession::resume_stream(const OpenStream& request, Ingress
   record.tap_id = request.tap_id;
   record.session = request.session;
   record.disconnected_time = {};
+  record.tap.reserved_ms = 0;
   if (!stream.get_log().append_record(record)) {
     return reply_busy(0, kLogFullReason);
   }

@@ -31,13 +31,20 @@ Bytes encode_tombstone_block(const TombstoneBlock& block) {
     tombstone.is_compact() ? compact.push_back({tombstone}) : named.push_back(tombstone);
   }
   std::vector<InputMapping> mappings;
+  std::vector<uint64_t> drop_counts;
   for (size_t index = 0; index < named.size(); ++index) {
     if (named[index].input_mapping != InputMapping{}) {
       mappings.resize(index);
       mappings.push_back(named[index].input_mapping);
     }
+    if (named[index].dropped_packet_count > 0) {
+      drop_counts.resize(index);
+      drop_counts.push_back(named[index].dropped_packet_count);
+    }
   }
-  return encode(named, compact, block.clock_reading, mappings);
+  // Without drops, a full block of version 0.3.0 keeps its size when it is written again.
+  return drop_counts.empty() ? encode(named, compact, block.clock_reading, mappings)
+                             : encode(named, compact, block.clock_reading, mappings, drop_counts);
 }
 
 TombstoneBlock decode_tombstone_block(ByteView bytes) {
@@ -48,9 +55,13 @@ TombstoneBlock decode_tombstone_block(ByteView bytes) {
   serialize_appended(reader, compact, block.clock_reading);
   std::vector<InputMapping> mappings;
   serialize_appended(reader, mappings);
+  std::vector<uint64_t> drop_counts;
+  serialize_appended(reader, drop_counts);
   mappings.resize(block.tombstones.size());
-  for (auto mapping = mappings.begin(); Tombstone & tombstone : block.tombstones) {
-    tombstone.input_mapping = *mapping++;
+  drop_counts.resize(block.tombstones.size());
+  for (size_t index = 0; Tombstone & tombstone : block.tombstones) {
+    tombstone.input_mapping = mappings[index];
+    tombstone.dropped_packet_count = drop_counts[index++];
     tombstone.key = make_name_key(tombstone.info.tenant, tombstone.info.name);
   }
   for (CompactTombstone& tombstone : compact) {

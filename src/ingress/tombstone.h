@@ -30,8 +30,9 @@ struct Tombstone {
   bool is_aborted = false;
   NameKey key;
   InputMapping input_mapping;
+  uint64_t dropped_packet_count = 0;
 
-  /// A compact tombstone has only `key` in place of the names, and no `session` or `input_mapping`.
+  /// A compact tombstone has only `key` in place of the names, and no `session`, mapping or drop count.
   bool is_compact() const { return info.name.empty(); }
 
   template <class Archive>

@@ -190,7 +190,8 @@ bool TombstoneTable::store_tombstone(PartitionId partition, uint64_t stream_id, 
                             record.final_position,
                             record.is_aborted,
                             make_name_key(record.info.tenant, record.info.name),
-                            record.input_mapping};
+                            record.input_mapping,
+                            record.tap.dropped_packet_count};
   const EntryIndex index = log_.get_next_index(partition);
   const EntryHeader header{.releases = {{make_ingress_key(stream_id, IngressEntryKind::kRecord), index},
                                         {make_ingress_key(stream_id, IngressEntryKind::kQuarantine), index}}};
