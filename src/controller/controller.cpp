@@ -61,10 +61,7 @@ void Controller::on_elected(const std::vector<Bytes>& updates) {
   spdlog::info("this controller leads, from map version {}", stored_map_->version);
   start_query(Phase::kQuerying);
   reset_roles();
-  const Bytes attachment = updates.empty() ? Bytes{} : decode_map_attachment(updates.back());
-  restore_attachment(attachment);
-  const bool is_from_first_release = attachment.empty() || attachment.front() == 1;
-  downgrade_base_ = is_from_first_release ? find_downgrade_base(*stored_map_) : std::nullopt;
+  restore_attachment(updates.empty() ? Bytes{} : decode_map_attachment(updates.back()));
   stored_exclusions_ = encode_exclusions();
   membership_.publish(stored_map_);
 }
@@ -216,20 +213,10 @@ void Controller::start_query(Phase phase) {
   membership_.query_map_versions();
 }
 
-MapIdentity Controller::choose_restore_base() const {
-  const MapIdentity base = get_identity(phase_ == Phase::kRestoring ? draft_ : *stored_map_);
-  const bool is_downgraded = downgrade_base_ && base == get_identity(*stored_map_);
-  return is_downgraded && !membership_.has_superseding_map(base) ? *downgrade_base_ : base;
-}
-
-bool Controller::has_downgrade_loss() const {
-  const bool replaces_downgraded_map = downgrade_base_ && draft_.ballot > 0 && draft_.version <= stored_map_->version;
-  return replaces_downgraded_map && !can_undo_downgrade(draft_, *stored_map_);
-}
-
 bool Controller::confirm_history() {
-  if (const MapIdentity base = choose_restore_base(); membership_.has_superseding_map(base)) {
-    // Another leader has written that map, and this one's next write fails, or the store is empty, old or downgraded.
+  if (const MapIdentity base = get_identity(phase_ == Phase::kRestoring ? draft_ : *stored_map_);
+      membership_.has_superseding_map(base)) {
+    // Another leader has written that map, and this one's next write fails, or the store is empty or old.
     if (phase_ != Phase::kRestoring) {
       start_query(Phase::kRestoring);
     }
@@ -240,8 +227,7 @@ bool Controller::confirm_history() {
     }
     return false;
   }
-  if (phase_ == Phase::kRestoring && has_restore_quorum(draft_, membership_) && !has_downgrade_loss() &&
-      confirm_upgrade()) {
+  if (phase_ == Phase::kRestoring && has_restore_quorum(draft_, membership_) && confirm_upgrade()) {
     end_restore();
     store_draft();
     return false;
@@ -269,9 +255,8 @@ bool Controller::confirm_upgrade() {
 void Controller::start_term() {
   phase_ = Phase::kLeading;
   upgrade_refusal_.clear();
-  downgrade_base_.reset();
   if (draft_.version > 0) {
-    // The stored map is ahead if it is of another lineage, or downgraded.
+    // The stored map is ahead if it is of another lineage.
     draft_.version = std::max(draft_.version, stored_map_->version);
     adjust_map_clock(draft_, loop_);
     draft_.version = choose_first_term_version(draft_, loop_);

@@ -116,10 +116,6 @@ class Controller : private MapStoreHandler {
   /// Whether every running ingress and sink process has applied a map that lists it. Until then a new log has a
   /// LossMarker, and a crash would make it look wiped.
   bool have_holders_applied_map() const;
-  /// The identity that a node's map must supersede to replace the draft.
-  MapIdentity choose_restore_base() const;
-  /// Whether the draft is a node's map that can_undo_downgrade rejects. Only an operator may continue with it.
-  bool has_downgrade_loss() const;
   /// Advances `phase_` to kLeading, and restores the map from the nodes if the store has lost it. Returns whether the
   /// draft can be used.
   bool confirm_history();
@@ -173,8 +169,6 @@ class Controller : private MapStoreHandler {
   Duration query_time_{};
   /// Empty unless confirm_upgrade refuses.
   std::string upgrade_refusal_;
-  /// From find_downgrade_base, until the term starts.
-  std::optional<MapIdentity> downgrade_base_;
   /// Its version is above that of `stored_map_` if it has changes.
   ClusterMap draft_;
   std::shared_ptr<const ClusterMap> stored_map_;

@@ -274,10 +274,6 @@ std::vector<std::string> Controller::list_problems() const {
   }
   if (!upgrade_refusal_.empty()) {
     problems.push_back(upgrade_refusal_);
-  } else if (has_downgrade_loss()) {
-    problems.emplace_back(
-        "a controller of 0.1.0 has led, and the nodes' map lacks its edits or the history of some partitions; "
-        "`cluster recover --accept-data-loss` continues with that map");
   } else if (phase_ == Phase::kRestoring) {
     problems.emplace_back("etcd has lost the map, and the leader waits for more ingress and sink nodes");
   } else if (phase_ == Phase::kQuerying) {

@@ -52,7 +52,8 @@ uint64_t get_mod_revision(const json& entry) {
 EtcdMapStore::EtcdMapStore(EventLoop& loop, EtcdConfig config, uint64_t cluster_id, uint64_t incarnation)
     : loop_(loop),
       client_(std::move(config)),
-      leader_key_(encode_base64(fmt::format("/eagerpipe/{:016x}/leader", cluster_id))),
+      leader_key_(encode_base64(fmt::format("/eagerpipe/{:016x}/leader-2", cluster_id))),
+      earlier_leader_key_(encode_base64(fmt::format("/eagerpipe/{:016x}/leader", cluster_id))),
       leader_value_(encode_incarnation(incarnation)),
       map_key_prefix_(fmt::format("/eagerpipe/{:016x}/map", cluster_id)) {}
 
@@ -232,6 +233,7 @@ void EtcdMapStore::store_update(const StoredUpdate& update) {
   steps.push_back({{"request_put", {{"key", get_map_key(index)}, {"value", encode_base64(to_text(update.bytes))}}}});
   if (update.is_snapshot) {
     steps.push_back({{"request_delete_range", {{"key", get_map_key(1)}, {"range_end", get_map_key(kEndUpdateIndex)}}}});
+    steps.push_back({{"request_put", {{"key", earlier_leader_key_}, {"value", encode_base64("upgraded")}}}});
   }
   const json response =
       client_.call("kv/txn", {{"compare", json::array({is_leader, is_unchanged, is_last})}, {"success", steps}},

@@ -68,6 +68,8 @@ class EtcdMapStore : public MapStore {
   // These belong to the thread.
   EtcdClient client_;
   std::string leader_key_;
+  /// That of the releases before 0.4.0. Each snapshot sets it without a lease, so their controllers never lead again.
+  std::string earlier_leader_key_;
   std::string leader_value_;
   /// The values of the leaders that this controller has replaced, and has not heard since.
   std::set<std::string> preempted_values_;

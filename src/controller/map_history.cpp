@@ -59,28 +59,6 @@ uint64_t choose_first_assignment_version(uint64_t base_version, EventLoop& loop)
   return skip_versions(base_version, kMinAssignedVersion, loop);
 }
 
-std::optional<MapIdentity> find_downgrade_base(const ClusterMap& map) {
-  if (map.version < kMinAssignedVersion) {
-    return std::nullopt;
-  }
-  // A leader of 0.1.0 skips no versions at its election, and every later one skips kVersionGap.
-  return MapIdentity{.version = map.version - kVersionGap, .ballot = 1, .has_data = true};
-}
-
-bool can_undo_downgrade(const ClusterMap& node_map, const ClusterMap& downgraded_map) {
-  const auto count_removed_nodes = [](const ClusterMap& map) {
-    return std::ranges::count(map.nodes, NodeState::kRemoved, &NodeInfo::state);
-  };
-  // The upgrade starts every assigned partition from its disks, which gives it a branch.
-  const auto is_reset = [](const PartitionInfo& partition) { return partition.epoch > 0 && partition.branch_id == 0; };
-  return std::ranges::equal(node_map.consumers, downgraded_map.consumers, {}, &ConsumerInfo::id, &ConsumerInfo::id) &&
-         node_map.revoked_credential_ids == downgraded_map.revoked_credential_ids &&
-         node_map.pipelines.back().version == downgraded_map.pipelines.back().version &&
-         count_removed_nodes(node_map) == count_removed_nodes(downgraded_map) &&
-         std::ranges::none_of(node_map.ingress_partitions, is_reset) &&
-         std::ranges::none_of(node_map.sink_partitions, is_reset);
-}
-
 bool has_read_quorum(const ClusterMap& map, const Membership& membership) {
   const std::vector<const NodeInfo*> holders = list_holder_nodes(map);
   size_t answer_count = 0;

@@ -19,14 +19,6 @@ uint64_t choose_first_term_version(const ClusterMap& base, EventLoop& loop);
 /// makes another because it has heard of none.
 uint64_t choose_first_assignment_version(uint64_t base_version, EventLoop& loop);
 
-/// For a `map` that a leader of 0.1.0 has stored. If that leader continued a later release's map, it has dropped the
-/// ballot and other fields, so `map` is downgraded. Returns an identity that the maps with a ballot from the continued
-/// term supersede; nothing if `map` has a version that 0.1.0 can reach by itself.
-std::optional<MapIdentity> find_downgrade_base(const ClusterMap& map);
-/// Whether `node_map` has the edits of `downgraded_map`, and the later releases' fields of every partition. A node
-/// without a leader also follows the map of a controller of 0.1.0, whose deltas reset them in the changed partitions.
-bool can_undo_downgrade(const ClusterMap& node_map, const ClusterMap& downgraded_map);
-
 /// Whether so many of the holders have answered Membership::query_map_versions that `map` has every acknowledged edit.
 bool has_read_quorum(const ClusterMap& map, const Membership& membership);
 /// The stricter condition for a store that has lost data: no map under which an entry was committed is missing.
