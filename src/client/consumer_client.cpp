@@ -164,8 +164,6 @@ ConsumerClient::ConsumerClient(EventLoop& loop, Transport& transport, MapView& m
       assign_timer_(loop, [this] { assign_partitions(); }),
       paused_commit_timer_(loop, [this] { repeat_unconfirmed_commits(); }),
       subscription_(map, [this] { assign_timer_.start_after(0s); }) {
-  options_.subscription.accepts_missing_results = true;
-  options_.subscription.rereads_after_rollback = true;
   assign_timer_.start_after(0s);
 }
 

@@ -76,10 +76,6 @@ uint64_t hash_stream(const StreamInfo& stream) {
 }
 
 size_t PartitionProgress::add_result(const ResultHeader& header, size_t byte_count) {
-  // A sink of release 0.1.0 does not identify streams.
-  if (header.stream_id == 0) {
-    return 0;
-  }
   for (ReadPosition& position : streams) {
     if (position.is_of(header) && position.stream_hash == 0) {
       position.stream_id = header.stream_id;

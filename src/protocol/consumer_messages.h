@@ -36,15 +36,18 @@ struct Subscribe {
   std::string stream_name;
   /// ReadPartitions starts at the given index even if the consumer has committed a later one.
   bool ignores_committed_cursors = false;
-  /// The client knows ResultsMissing. ConsumerClient sets this.
-  bool accepts_missing_results = false;
   /// After a cursor that is from other disks, the client gets the earlier results too, and discards those that it has.
-  /// ConsumerClient sets this.
-  bool rereads_after_rollback = false;
+  /// The sink always sends them, and refuses a consumer that does not say this, as those before release 0.3.0.
+  bool rereads_after_rollback = true;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(consumer_id, tenant, stream_name);
+    if constexpr (Archive::is_loading::value) {
+      rereads_after_rollback = false;
+    }
+    // The sink ignores the second field, and always sends ResultsMissing.
+    bool accepts_missing_results = true;
     serialize_appended(archive, ignores_committed_cursors);
     serialize_appended(archive, accepts_missing_results);
     serialize_appended(archive, rereads_after_rollback);
@@ -134,13 +137,8 @@ struct ResultHeader {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(cursor, stream, sequence, is_last, byte_count);
-    // A reader of version 0.2.0 keeps its positions by this identifier, so they are valid for a later reader.
-    serialize_appended(archive, piece_index, is_partial, continues_line, origin_id, result_offset);
-    if constexpr (Archive::is_loading::value) {
-      stream_id = origin_id;
-    }
-    serialize_appended(archive, stream_id);
+    archive(cursor, stream, sequence, is_last, byte_count, piece_index, is_partial, continues_line, origin_id,
+            result_offset, stream_id);
     if (Archive::is_loading::value || start_index != 0) {
       serialize_appended(archive, start_index);
     }
@@ -148,7 +146,7 @@ struct ResultHeader {
 };
 
 /// Results of the subscription after the reader's position cannot be sent. It precedes every later result of the
-/// partition. It is sent only after Subscribe::accepts_missing_results.
+/// partition.
 struct ResultsMissing {
   static constexpr uint8_t kType = 9;
 
@@ -186,11 +184,8 @@ struct ResultsMissing {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(cause, cursor, committed_index, stream, first_sequence, last_sequence, wall_time_s, origin_id);
-    if constexpr (Archive::is_loading::value) {
-      stream_id = origin_id;
-    }
-    serialize_appended(archive, stream_id, is_stream_deleted, next_sequence);
+    archive(cause, cursor, committed_index, stream, first_sequence, last_sequence, wall_time_s, origin_id, stream_id,
+            is_stream_deleted, next_sequence);
   }
 };
 

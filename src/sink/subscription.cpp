@@ -42,10 +42,7 @@ Subscription::Subscription(Sink& sink, uint64_t id, std::unique_ptr<Link> link)
 
 void Subscription::on_message(MessageType type, ByteView body) {
   if (type == Subscribe::kType && channel_ == nullptr) {
-    auto request = decode<Subscribe>(body);
-    accepts_pieces_ = request.consumer_id == 0 ||
-                      body.size() > encode(request.consumer_id, request.tenant, request.stream_name).size();
-    subscribe(std::move(request));
+    subscribe(decode<Subscribe>(body));
   } else if (type == ReadPartitions::kType && channel_ != nullptr) {
     std::ranges::for_each(decode<ReadPartitions>(body).cursors, [this](const auto& cursor) { start_reading(cursor); });
   } else if (type == CommitCursors::kType && request_.consumer_id != 0) {
@@ -59,6 +56,10 @@ void Subscription::subscribe(Subscribe request) {
   const std::string& tenant = link_->get_peer().tenant;
   if (!tenant.empty() && !request.tenant.empty() && request.tenant != tenant) {
     refuse("the credential does not permit reading another tenant");
+    return;
+  }
+  if (request.consumer_id != 0 && !request.rereads_after_rollback) {
+    refuse("a consumer needs a client of release 0.3.0 or later; upgrade it, and it continues at its cursors");
     return;
   }
   request_ = std::move(request);
@@ -84,8 +85,7 @@ std::string Subscription::check_consumer() const {
   if (!may_use_consumer(peer, *consumer)) {
     return fmt::format(
         "consumer {0} belongs to an administrator, who can hand it over with `eagerpipe consumer set-owner {0} "
-        "tenant`; "
-        "an administrator's own client of version 0.1.0 needs a client configuration without credentials.consumer",
+        "tenant`",
         consumer->name);
   }
   return {};
@@ -99,12 +99,6 @@ void Subscription::refuse(const std::string& message) {
 void Subscription::run_maintenance() {
   if (const std::string error = check_consumer(); !error.empty()) {
     refuse(error);
-    return;
-  }
-  if (is_blocked_by_piece_) {
-    refuse(
-        "a large result is stored in pieces, which a client of version 0.1.0 would take for whole results; upgrade the "
-        "client, and it continues at this result");
     return;
   }
   for (auto& [partition, cursor] : pending_cursors_) {
@@ -165,11 +159,10 @@ void Subscription::start_reading(const PartitionCursor& cursor) {
       request_.ignores_committed_cursors ? 0 : partition->get_cursor(request_.consumer_id);
   if (const EntryIndex index = std::max(cursor.index, committed_index);
       index > std::max(reader.position, reader.rolled_back_index)) {
-    const bool is_rolled_back = request_.accepts_missing_results && partition->is_rolled_back(request_.tenant, index);
+    const bool is_rolled_back = partition->is_rolled_back(request_.tenant, index);
     reader.rolled_back_index = is_rolled_back ? index : 0;
     reader.has_passed_results = committed_index > cursor.index;
-    reader.position =
-        is_rolled_back && request_.rereads_after_rollback ? std::max(reader.position, committed_index) : index;
+    reader.position = is_rolled_back ? std::max(reader.position, committed_index) : index;
   }
   reader.catch_up_index = partition->get_committed_index();
   queue_reader(cursor.partition, reader);
@@ -200,7 +193,7 @@ void Subscription::commit_cursor(const PartitionCursor& cursor) {
     unavailable_partitions_.insert(cursor.partition);
   } else if (cursor.index <= partition->get_cursor(request_.consumer_id) ||
              // Such a cursor must not release results that its reader has yet to get. A notice replaces it.
-             (request_.rereads_after_rollback && partition->is_rolled_back(request_.tenant, cursor.index))) {
+             partition->is_rolled_back(request_.tenant, cursor.index)) {
     committed_cursors_.cursors.push_back(cursor);
   } else if (PendingCursor& pending = pending_cursors_[cursor.partition]; cursor.index > pending.index) {
     pending = {.index = cursor.index};
@@ -419,10 +412,7 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultParti
   const PartitionId id = partition.get_id();
   advance_time_ = sink_.get_context().loop.get_time();
   const ResultRecord* result = partition.find_next_result(request_.tenant, reader.position);
-  std::optional<ResultsMissing> missing;
-  if (request_.accepts_missing_results) {
-    missing = partition.find_next_gap(request_.tenant, reader.position);
-  }
+  std::optional<ResultsMissing> missing = partition.find_next_gap(request_.tenant, reader.position);
   const EntryIndex result_index = result == nullptr ? UINT64_MAX : result->index;
   if (reader.rolled_back_index != 0 && !missing && result_index > reader.rolled_back_index) {
     // If the reader has passed that index, a gap has told it.
@@ -444,11 +434,6 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultParti
   const bool is_result = index == result_index;
   const bool is_selected =
       !is_result || request_.stream_name.empty() || request_.stream_name == result->stream->info.name;
-  if (is_result && is_selected && result->is_piece() && !accepts_pieces_) {
-    // The reader stays marked as queued, so it gets no later result.
-    is_blocked_by_piece_ = true;
-    return nullptr;
-  }
   ready_partitions_.push_back(id);
   reader.position = index;
   if (!is_selected) {
@@ -462,7 +447,7 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultParti
   auto transfer = std::make_unique<Transfer>(ResultHeader{.cursor = {id, index}});
   if (is_result) {
     transfer->header = reader.take_header(partition, *result);
-    missing = request_.accepts_missing_results ? partition.find_lost_results(*result) : std::nullopt;
+    missing = partition.find_lost_results(*result);
   }
   if (missing) {
     if (missing->cause == ResultsMissing::Cause::kDeleted && !request_.stream_name.empty() &&

@@ -125,11 +125,6 @@ class Subscription final : LinkHandler, SenderHandler {
   std::unique_ptr<Link> link_;
   std::unique_ptr<ChannelSender> channel_;
   Subscribe request_;
-  /// False for a consumer without the optional fields of Subscribe. An exporter of 0.1.0 would number the rows of each
-  /// piece from 0.
-  bool accepts_pieces_ = true;
-  /// Such a consumer has reached a piece. It is refused at the next maintenance, where this object may be destroyed.
-  bool is_blocked_by_piece_ = false;
 
   absl::flat_hash_map<PartitionId, Reader> readers_;
   absl::flat_hash_map<PartitionId, UnprovedRead> unproved_reads_;

@@ -5,12 +5,12 @@
 
 namespace eagerpipe {
 
-/// Records the result headers of partition 0. Like a client of 0.1.0, it sends no optional field of Subscribe.
+/// Records the result headers of partition 0.
 class MinimalReader final : LinkHandler, ReceiverHandler {
  public:
-  MinimalReader(TestProcess& process, const Endpoint& sink, uint64_t consumer_id)
+  MinimalReader(TestProcess& process, const Endpoint& sink, const Subscribe& subscription)
       : link_(process.transport.connect(sink, Service::kConsumer, *this)) {
-    link_->send_message(Subscribe::kType, encode(consumer_id, std::string(), std::string()));
+    link_->send(subscription);
     link_->send(ReadPartitions{{{0, 0}}});
   }
 

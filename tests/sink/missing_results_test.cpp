@@ -227,7 +227,7 @@ TEST_F(MissingResultsTest, ReaderThatStartsAtItsCommittedCursorRecordsTheIndexes
 TEST_F(MissingResultsTest, CursorFromAfterABackupReleasesResultsIfItsClientGetsNoNotice) {
   store_results(0, 3);
   start_from_disks(1000);
-  MinimalReader reader(peer_, node_.process.get_endpoint(1), kConsumerId);
+  MinimalReader reader(peer_, node_.process.get_endpoint(1), {kConsumerId});
   reader.commit_cursor(500);
   simulation_.run_for(1s);
   delete_committed_results();
@@ -237,8 +237,8 @@ TEST_F(MissingResultsTest, CursorFromAfterABackupReleasesResultsIfItsClientGetsN
 TEST_F(MissingResultsTest, LowerCursorOfAnotherLinkReplacesNoCommit) {
   store_results(0, 5);
   const std::vector<ResultHeader> headers = read_retained_results().headers;
-  MinimalReader killed_reader(peer_, node_.process.get_endpoint(1), kConsumerId);
-  MinimalReader successor(peer_, node_.process.get_endpoint(1), kConsumerId);
+  MinimalReader killed_reader(peer_, node_.process.get_endpoint(1), {kConsumerId});
+  MinimalReader successor(peer_, node_.process.get_endpoint(1), {kConsumerId});
   log_.is_commit_paused = true;
   killed_reader.commit_cursor(headers[4].cursor.index);
   simulation_.run_for(50ms);

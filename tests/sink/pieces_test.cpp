@@ -185,28 +185,17 @@ TEST_F(PiecesTest, MalformedInputThatTheTimerReadsClosesOnlyItsRoute) {
   EXPECT_EQ(open_route(describe_route(1)).attached->committed_count, 1);
 }
 
-TEST_F(PiecesTest, ConsumerWithoutOptionalFieldsIsRefusedAtAPieceAndLosesNothing) {
-  const Endpoint sink = node_.process.get_endpoint(1);
-  MinimalReader consumer(peer_, sink, kConsumerId);
-  const MinimalReader reader(peer_, sink, 0);
-  ScriptedRoute& route = open_route(describe_route(1));
-  route.send_result({}, "first\n");
-  ASSERT_TRUE(wait_until([&] { return consumer.headers.size() == 1; }));
-  consumer.commit_cursor(consumer.headers[0].cursor.index);
-  simulation_.run_for(100ms);
-  EXPECT_EQ(consumer.refusal, "");
-
+TEST_F(PiecesTest, ConsumerOfAnEarlierReleaseIsRefusedAndLosesNothing) {
   const std::string text = create_lines(400'000);
-  route.send_result({.sequence = 1, .is_last = true}, text);
-  ASSERT_TRUE(wait_until([&] { return !reader.headers.empty() && reader.headers.back().is_last; }));
-  const MinimalReader restarted_consumer(peer_, sink, kConsumerId);
+  open_route(describe_route(1)).send_result({.is_last = true}, text);
+  const MinimalReader consumer(peer_, node_.process.get_endpoint(1),
+                               {.consumer_id = kConsumerId, .rereads_after_rollback = false});
   simulation_.run_for(1min);
-  EXPECT_EQ(consumer.headers.size(), 1);
-  EXPECT_TRUE(restarted_consumer.headers.empty());
-  for (const std::string& refusal : {consumer.refusal, restarted_consumer.refusal}) {
-    EXPECT_NE(refusal.find("upgrade"), std::string::npos) << refusal;
-  }
+  EXPECT_TRUE(consumer.headers.empty());
+  EXPECT_NE(consumer.refusal.find("upgrade"), std::string::npos) << consumer.refusal;
   EXPECT_TRUE(read_retained_results({.subscription = {kConsumerId, "acme"}}).texts["1"] == text);
+  EXPECT_FALSE(
+      decode<Subscribe>(encode(kConsumerId, std::string(), std::string(), false, true)).rereads_after_rollback);
 }
 
 using PiecesKnownIssue = PiecesTest;

@@ -125,7 +125,7 @@ class _Subscription:
             byte_count, piece_index, result.is_partial, continues_line, origin_id, offset = reader.read_numbers(
                 "QI??QQ"
             )
-            stream_id = origin_id if reader.is_at_end() else reader.read_number("Q")
+            stream_id = reader.read_number("Q")
             start_index = 0 if reader.is_at_end() else reader.read_number("Q")
             self._headers[link] = _Header(
                 partition,
