@@ -2,7 +2,6 @@
 
 #include "access/admin_client.h"
 #include "base/table.h"
-#include "cli/answer_errors.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/tenant_options.h"
@@ -45,13 +44,10 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   options->tenant.add_to(*create);
   create->callback([options] {
     const ClientConfig config = load_client_config(options->cluster);
-    translate_answer_errors(
-        [&] { AdminClient(config).create_consumer(options->name, options->tenant.get_tenant(config)); });
+    AdminClient(config).create_consumer(options->name, options->tenant.get_tenant(config));
   });
 
-  add_verb("list", "Print the consumers")->callback([options] {
-    translate_answer_errors([&] { list_consumers(*options); });
-  });
+  add_verb("list", "Print the consumers")->callback([options] { list_consumers(*options); });
 
   CLI::App* const set_owner = add_verb("set-owner", "Let the tenant's credentials use and delete NAME, or end that");
   set_owner->add_option("NAME", options->name, "The consumer")->required();

@@ -5,7 +5,6 @@
 #include "access/admin_client.h"
 #include "access/credentials.h"
 #include "base/diagnostics.h"
-#include "cli/answer_errors.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/stop_flag.h"
@@ -124,8 +123,7 @@ void run_export(const ExportCommandOptions& options) {
     predecessors.emplace(other_sources, open_predecessor);
   }
   if (consumer.id == 0) {
-    consumer =
-        translate_answer_errors([&] { return AdminClient(config).create_consumer(consumer.name, consumer.tenant); });
+    consumer = AdminClient(config).create_consumer(consumer.name, consumer.tenant);
     print_diagnostic("eagerpipe: created consumer {} for {}; the sink keeps results for it until it is deleted\n",
                      consumer.name, describe_scope(consumer.tenant));
   }

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include "base/table.h"
-#include "cli/answer_errors.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/standard_output.h"
@@ -85,12 +84,6 @@ void print_json(const ClusterSnapshot& snapshot, const ClusterHealth& health) {
 void run_status(const StatusOptions& options) {
   const AdminClient client(load_client_config(options.cluster), 2s);
   const ClusterSnapshot snapshot = fetch_cluster_snapshot(client);
-  // check_health reads fields unchecked that 0.1.0 lacks too.
-  for (const auto& [name, status] : snapshot.statuses) {
-    if (!status.contains("clocks")) {
-      throw_answer_error(fmt::format("the status of node {} has no field \"clocks\"", name));
-    }
-  }
   const ClusterHealth health = check_health(client, snapshot);
   options.format == "json" ? print_json(snapshot, health) : print_table(snapshot, health);
   if (health.status != ExitCode::kSuccess) {

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include "base/table.h"
-#include "cli/answer_errors.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/standard_output.h"
@@ -149,7 +148,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       ->capture_default_str();
   command->add_option("--count", options->count, "Exit after this many updates; default: never");
   command->footer("Example: eagerpipe top --cluster /tmp/demo");
-  command->callback([options] { translate_answer_errors([&] { run_top(*options); }); });
+  command->callback([options] { run_top(*options); });
 });
 
 }  // namespace

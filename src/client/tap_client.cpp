@@ -343,7 +343,6 @@ void TapStream::handle_opened(const StreamOpened& opened) {
   request_.is_reconnect = true;
   ++attempt_count_;
   request_.generation = opened.generation;
-  may_send_small_chunks_ = opened.accepts_small_chunks;
   held_chunk_count_ = 0;
   state_ = State::kSending;
   send_sequence_ = next_sequence;
@@ -549,7 +548,7 @@ Slice TapStream::read_piece(size_t max_size) {
 }
 
 void TapStream::send_piece(const std::optional<ChunkHeader>& header, const Slice& piece) {
-  if (header && may_send_small_chunks_ && piece.size() == header->chunk.byte_count &&
+  if (header && piece.size() == header->chunk.byte_count &&
       SmallChunk::kHeaderBytes + piece.size() <= kMaxChannelMessageBytes) {
     channel_->send(SmallChunk{*header}, piece);
     return;

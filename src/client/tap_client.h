@@ -35,7 +35,7 @@ struct TapChunk {
   ChunkHeader header;
   /// Paces this attempt, except the bytes that a lost connection had already sent; 0 sends as fast as credit allows.
   double max_bytes_per_s = 0;
-  /// Precedes the header if it is not null. Ingress must have listed StreamOpened::input_mappings.
+  /// Precedes the header if it is not null.
   const InputMapping* input_mapping = nullptr;
 };
 
@@ -224,7 +224,6 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   std::optional<uint64_t> last_sequence_;
   uint64_t last_checksum_ = 0;
   bool is_window_full_ = false;
-  bool may_send_small_chunks_ = false;
   double max_bytes_per_s_ = 0;
   /// The stream offset of the next byte to send, the highest that it has been, and that at the last reconnect.
   uint64_t send_offset_ = 0;

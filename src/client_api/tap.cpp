@@ -79,7 +79,7 @@ class Tap::Implementation final : private TapStreamHandler {
   /// no tap could tell a copy that is shorter than the head from new input.
   std::optional<InputMapping> extend_head(ByteView bytes) {
     const uint64_t offset = opened_.position.byte_count;
-    if (offset >= kStreamHeadBytes || head_.size() < offset || opened_.input_mappings.empty()) {
+    if (offset >= kStreamHeadBytes || head_.size() < offset) {
       return std::nullopt;
     }
     head_.resize(offset);

@@ -24,12 +24,6 @@ std::vector<IngressAnswer> call_primaries(const AdminClient& client, const std::
   arguments["with_partitions"] = true;
   std::vector<IngressAnswer> answers;
   const json summary = fetch_map_summary(client);
-  // Such a node would execute a request without its generation, and answer in another form.
-  if (!summary.contains("node_protocol_version")) {
-    throw Error(ExitCode::kBadInput,
-                "the cluster runs an earlier release than this program; use that release's program, or upgrade the "
-                "cluster");
-  }
   for (const json& node : summary["nodes"]) {
     if (node["role"] != kIngressRole || (node["state"] != "up" && node["state"] != "draining")) {
       continue;

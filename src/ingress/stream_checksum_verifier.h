@@ -30,11 +30,6 @@ class StreamChecksumVerifier {
 
   /// 0 unless a chunk is being verified.
   uint32_t missing_bytes_ = 0;
-  bool is_declared_ = false;
-  /// A first chunk that exceeds the head shows the kind of an undeclared checksum only by the head's CRC.
-  bool needs_matching_head_ = false;
-  /// An undeclared checksum has turned out to be of another kind.
-  bool is_opaque_ = false;
   uint64_t offset_ = 0;
   uint64_t checksum_ = 0;
   uint64_t expected_checksum_ = 0;

@@ -297,7 +297,6 @@ void TapSession::reply_opened(const StreamLog& log, bool is_in_use, bool is_rese
   StreamOpened reply{.generation = log.get_record().info.generation,
                      .position = log.get_accepted_position(),
                      .is_in_use = is_in_use,
-                     .accepts_small_chunks = true,
                      .max_chunk_bytes = get_max_chunk_bytes(),
                      .is_reserved = is_reserved};
   if (is_exclusive_) {

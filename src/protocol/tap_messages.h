@@ -18,7 +18,7 @@ inline constexpr uint64_t kGenerationCountPerHistory = 1'000'000;
 
 /// How a tap computes ChunkHeader::stream_checksum.
 enum class StreamChecksumKind : uint8_t {
-  /// Ingress verifies the checksums that have the form of kCrc32Pair.
+  /// The default on the wire. Ingress treats it as kOpaque.
   kUnspecified,
   /// As extend_stream_checksum does. Ingress verifies every chunk.
   kCrc32Pair,
@@ -153,14 +153,11 @@ struct StreamOpened {
   bool is_in_use = false;
   /// The newest generations that ingress remembers, oldest first and ending with `generation`.
   std::vector<GenerationState> generations;
-  /// Ingress understands SmallChunk.
-  bool accepts_small_chunks = false;
   /// The limit of ChunkInfo::byte_count, which a small log lowers.
   uint32_t max_chunk_bytes = kMaxChunkBytes;
   /// With `is_in_use`: no tap is connected, and ingress only waits for the previous one to reconnect.
   bool is_reserved = false;
-  /// One for each of `generations`, with the default value if ingress has none. Version 0.2.0 sends no list, and does
-  /// not understand InputMapping.
+  /// One for each of `generations`, with the default value if ingress has none.
   std::vector<InputMapping> input_mappings;
   /// The accepted positions of the listed generations whose abort waits for the sink. `generations` has only the end of
   /// their known results, and the final position is between the two. An empty list is omitted.
@@ -168,12 +165,9 @@ struct StreamOpened {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(generation, position);
-    serialize_appended(archive, is_in_use, generations);
-    serialize_appended(archive, accepts_small_chunks);
-    serialize_appended(archive, max_chunk_bytes);
-    serialize_appended(archive, is_reserved);
-    serialize_appended(archive, input_mappings);
+    bool accepts_small_chunks = true;
+    archive(generation, position, is_in_use, generations, accepts_small_chunks, max_chunk_bytes, is_reserved,
+            input_mappings);
     if (std::is_same_v<Archive, ByteReader> || !pending_aborts.empty()) {
       serialize_appended(archive, pending_aborts);
     }
@@ -221,8 +215,7 @@ struct StreamRefused {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(cause, message);
-    serialize_appended(archive, may_reopen);
+    archive(cause, message, may_reopen);
   }
 };
 

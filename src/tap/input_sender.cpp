@@ -159,7 +159,6 @@ void InputSender::on_opened(const StreamOpened& opened) {
   rename_time_.reset();
   const bool is_created = std::exchange(is_opening_next_generation_, false) && opened.position.next_sequence == 0;
   generation_ = opened.generation;
-  may_send_mappings_ |= !opened.input_mappings.empty();
   position_ = opened.position;
   accepted_checksum_ = position_.stream_checksum;
   unstarted_sequence_ = position_.next_sequence;
@@ -243,11 +242,6 @@ std::string InputSender::find_loss_of_released_input(const StreamOpened& opened)
 
 void InputSender::start_verification(const StreamOpened& opened) {
   source_.rewind();
-  if (opened.generations.empty() && !is_leaving_) {
-    end(Outcome::kFailed,
-        Error(ExitCode::kFailure, describe("ingress lists no generations; upgrade the cluster first")));
-    return;
-  }
   verifier_ = create_verifier(opened);
   if (const std::string loss = find_loss_of_released_input(opened); !loss.empty()) {
     const Error failure(
@@ -527,7 +521,7 @@ void InputSender::inspect_chunk(const InputChunk& chunk) {
 
 void InputSender::save_hint() {
   hint_.mapping.offset_difference = pending_.back().end.offset - position_.byte_count;
-  if (may_send_mappings_ && hint_.mapping != saved_hint_.mapping) {
+  if (hint_.mapping != saved_hint_.mapping) {
     pending_.back().mapping = hint_.mapping;
   }
   if (hint_ != saved_hint_) {

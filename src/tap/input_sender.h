@@ -198,7 +198,6 @@ class InputSender final : private TapStreamHandler {
   /// Of this input, and as it was last saved.
   GenerationHint hint_;
   GenerationHint saved_hint_;
-  bool may_send_mappings_ = false;
 
   uint64_t resume_offset_ = 0;
   /// The checksum at resume_offset_ during the comparison.

@@ -36,14 +36,12 @@ class StreamChecksumVerifierTest : public testing::Test {
 };
 
 TEST_F(StreamChecksumVerifierTest, DetectsCorruptionWithinAndAfterTheHead) {
-  for (const StreamChecksumKind kind : {kUnspecified, kCrc32Pair}) {
-    for (const uint32_t first_size : {100, 4096, 10'000}) {
-      offset_ = checksum_ = 0;
-      for (const uint32_t size : {first_size, 200U, 5000U, 300U}) {
-        EXPECT_EQ(receive_chunk(kind, size, 1), Verdict::kCorrupt);
-        EXPECT_EQ(receive_chunk(kind, size, 2), Verdict::kCorrupt);
-        EXPECT_EQ(receive_chunk(kind, size, 0), Verdict::kAccept);
-      }
+  for (const uint32_t first_size : {100, 4096, 10'000}) {
+    offset_ = checksum_ = 0;
+    for (const uint32_t size : {first_size, 200U, 5000U, 300U}) {
+      EXPECT_EQ(receive_chunk(kCrc32Pair, size, 1), Verdict::kCorrupt);
+      EXPECT_EQ(receive_chunk(kCrc32Pair, size, 2), Verdict::kCorrupt);
+      EXPECT_EQ(receive_chunk(kCrc32Pair, size, 0), Verdict::kAccept);
     }
   }
 }
@@ -59,12 +57,6 @@ TEST_F(StreamChecksumVerifierTest, AcceptsAnUndeclaredChecksumOfAnotherKindAtOnc
       }
     }
   }
-}
-
-TEST_F(StreamChecksumVerifierTest, AChecksumThatOnlyResemblesACrc32PairCostsOneResend) {
-  EXPECT_EQ(receive_chunk(kUnspecified, 100, 0, 0x1'0000'0001), Verdict::kCorrupt);
-  EXPECT_EQ(receive_chunk(kUnspecified, 100, 0, 0x1'0000'0001), Verdict::kAccept);
-  EXPECT_EQ(receive_chunk(kUnspecified, 100, 0, 0x2'0000'0002), Verdict::kAccept);
 }
 
 TEST_F(StreamChecksumVerifierTest, RefusesADeclaredChecksumThatIsWrongTwice) {

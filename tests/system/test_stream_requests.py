@@ -111,56 +111,6 @@ def test_events_that_wait_in_an_open_flow_are_delivered_or_reported_as_discarded
     assert (sum("http" in event for event in events), is_reported) == ((0, True) if command == "abort" else (3, False))
 
 
-def test_commands_refuse_a_cluster_of_an_earlier_release_before_any_request(start_cluster, tmp_path):
-    cluster = start_cluster(CONFIG)
-    requested_paths = []
-
-    class EarlierNode(JsonHandler):
-        """Answers as 0.2.0, which would abort the latest generation instead of the given one."""
-
-        def do_GET(self) -> None:
-            self.send_json({"version": 1, "nodes": [{"role": "ingress", "state": "up", "admin_url": url}]})
-
-        def do_POST(self) -> None:
-            requested_paths.append(self.path)
-            self.send_json([[]])
-
-    with serve_as_controller(cluster, EarlierNode, tmp_path / "client.toml") as url:
-        for command in [("stream", "list"), ("stream", "abort", "--generation", 0, "site"), ("quarantine", "list")]:
-            result = run_eagerpipe(*command, "--cluster", tmp_path / "client.toml", check=False)
-            assert result.returncode == ExitCode.BAD_INPUT and "runs an earlier release" in result.stderr
-    assert not requested_paths
-
-
-def test_commands_name_the_cause_of_answers_of_the_first_release(start_cluster, tmp_path):
-    cluster = start_cluster(CONFIG)
-    cluster.run("consumer", "create", "archive")
-    leader = cluster.find_leader()
-
-    class FirstReleaseProxy(JsonHandler):
-        """Passes the leader's answers on, without fields that 0.1.0 lacks."""
-
-        def forward_request(self, body: object) -> None:
-            def convert_fields(fields: dict) -> dict:
-                fields |= {"admin_url": url} if "admin_url" in fields else {}
-                return {key: value for key, value in fields.items() if key not in ("owner", "clocks", "problems")}
-
-            self.send_json(json.loads(json.dumps(cluster.request(leader, self.path, body)), object_hook=convert_fields))
-
-        def do_GET(self) -> None:
-            self.forward_request(None)
-
-        def do_POST(self) -> None:
-            self.forward_request(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
-
-    commands = [("status",), ("top", "--count", 1), ("consumer", "list"), ("consumer", "create", "other")]
-    commands.append(("export", "--consumer", "new", "--once", "--to", tmp_path / "output"))
-    with serve_as_controller(cluster, FirstReleaseProxy, tmp_path / "client.toml") as url:
-        for command in commands:
-            result = run_eagerpipe(*command, "--cluster", tmp_path / "client.toml", check=False)
-            assert result.returncode == ExitCode.BAD_INPUT and "runs an earlier release" in result.stderr, result
-
-
 def test_health_check_accepts_a_leader_without_the_field_problems(start_cluster, tmp_path):
     """`up` runs that check against a cluster of 0.1.0."""
     cluster = start_cluster(CONFIG)

@@ -65,8 +65,8 @@ class Tap:
         # It is ahead of `position` after a call whose chunk was accepted has raised an exception.
         self._accepted_position = Position()
         self._generations: list[Generation] = []
-        # What this object has sent of the generation's head. None if ingress takes no InputMapping.
-        self._head: bytes | None = None
+        # What this object has sent of the generation's head.
+        self._head = b""
         # Unless its end is `position`, it has raised an exception.
         self._latest_call = _Call()
         self._cluster = cluster
@@ -163,7 +163,7 @@ class Tap:
 
     def _extend_head(self, offset: int, data: bytes) -> InputMapping:
         """Without the first packet, no tap could tell a copy that is shorter than the head from new input."""
-        if self._head is None or offset >= HEAD_BYTES or len(self._head) < offset:
+        if offset >= HEAD_BYTES or len(self._head) < offset:
             return InputMapping()
         self._head = self._head[:offset] + data[: HEAD_BYTES - offset]
         return describe_first_packet(self._head)
@@ -269,9 +269,9 @@ class Tap:
                 raise (Error if self._is_opened else ConnectionError)(f"another tap is sending stream {self._name!r}")
             if self._is_opened and position not in (self._accepted_position, self._latest_call.end):
                 raise Error(f"stream {self._name!r} was changed while the tap was disconnected")
-            self._generations, has_mappings = _read_generations(opened)
+            self._generations = _read_generations(opened)
             if not self._is_opened:
-                self._head = b"" if has_mappings else None
+                self._head = b""
                 self.position, self._latest_call = position, _Call(end=position)
             self.generation, self._accepted_position = generation, position
             self._is_opened = self._is_open_on_link = True
@@ -294,7 +294,7 @@ class _FileTap(Tap):
                 self.disconnect()
             if opened:
                 opened.read_numbers("IQQQ??")
-            if not opened or any(generation.is_abort_pending for generation in _read_generations(opened)[0]):
+            if not opened or any(generation.is_abort_pending for generation in _read_generations(opened)):
                 raise ConnectionError(f"stream {self._name!r}: the abort of a generation waits for the sink")
 
         self.disconnect()
@@ -354,30 +354,23 @@ def _read_pending_aborts(opened: Reader) -> dict[int, Position]:
     return {generation.number: generation.position for generation in generations}
 
 
-def _read_generations(opened: Reader) -> tuple[list[Generation], bool]:
-    """Also returns whether ingress has listed their mappings."""
+def _read_generations(opened: Reader) -> list[Generation]:
     generations = opened.read_list(partial(_read_generation, opened))
-    for layout in "?I?":  # Version 0.2.0 ends within these fields.
-        if not opened.is_at_end():
-            opened.read_number(layout)
-    mappings = (
-        []
-        if opened.is_at_end()
-        else opened.read_list(lambda: InputMapping(*opened.read_numbers(_INPUT_MAPPING_LAYOUT)))
-    )
+    opened.read_numbers("?I?")
+    mappings = opened.read_list(lambda: InputMapping(*opened.read_numbers(_INPUT_MAPPING_LAYOUT)))
     for index, mapping in enumerate(mappings):
         generations[index] = generations[index]._replace(mapping=mapping)
     pending_aborts = _read_pending_aborts(opened)
     for index, generation in enumerate(generations):
         if generation.number in pending_aborts:
             generations[index] = generation._replace(position=pending_aborts[generation.number], is_abort_pending=True)
-    return generations, bool(mappings)
+    return generations
 
 
 def _check_refusal(reply_type: int, reader: Reader) -> None:
     if reply_type == _STREAM_REFUSED:
         cause, message = reader.read_number("B"), reader.read_string()
-        if not reader.is_at_end() and reader.read_number("?"):  # StreamRefused.may_reopen
+        if reader.read_number("?"):  # StreamRefused.may_reopen
             raise _SupersededError(message)
         raise (_OutdatedGenerationError if cause == _SUPERSEDED_CAUSE else Error)(message)
 
