@@ -225,7 +225,8 @@ TEST_F(StreamProgressTest, HalfFullLogStoresTheCheckpointThatEndsAComparison) {
   ASSERT_GT(2 * log["used_bytes"].get<uint64_t>(), log["capacity_bytes"]);
 
   apply_pipeline(1);
-  ASSERT_TRUE(poll_until([&] { return describe_stream()["pipeline_version"] == 2; }));
+  // The new version's first snapshot follows within one interval of poll_until.
+  ASSERT_TRUE(wait_until([&] { return describe_stream()["pipeline_version"] == 2; }));
   is_repaired = true;
   EXPECT_TRUE(poll_until([&] { return describe_stream()["checkpoint_count"] == 1; }, 60s));
 }

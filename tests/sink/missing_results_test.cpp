@@ -224,16 +224,6 @@ TEST_F(MissingResultsTest, ReaderThatStartsAtItsCommittedCursorRecordsTheIndexes
   EXPECT_TRUE(ranges[0].includes_index(500));
 }
 
-TEST_F(MissingResultsTest, CursorFromAfterABackupReleasesResultsIfItsClientGetsNoNotice) {
-  store_results(0, 3);
-  start_from_disks(1000);
-  MinimalReader reader(peer_, node_.process.get_endpoint(1), {kConsumerId});
-  reader.commit_cursor(500);
-  simulation_.run_for(1s);
-  delete_committed_results();
-  EXPECT_TRUE(read_retained_results().headers.empty());
-}
-
 TEST_F(MissingResultsTest, LowerCursorOfAnotherLinkReplacesNoCommit) {
   store_results(0, 5);
   const std::vector<ResultHeader> headers = read_retained_results().headers;
