@@ -97,6 +97,7 @@ class InterfaceInput {
   /// A held packet becomes due without further input, and its interface would end the wait at once.
   void wait_for_packets(Duration timeout) {
     std::vector<pollfd> requests;
+    requests.reserve(sources_.size());
     for (const Source& source : sources_) {
       requests.push_back({.fd = is_holding_packet_ ? -1 : source.interface.get_descriptor(), .events = POLLIN});
     }
