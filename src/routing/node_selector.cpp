@@ -5,6 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <spdlog/spdlog.h>
 
+#include "routing/host_affinity.h"
+
 namespace eagerpipe {
 
 RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop) {
@@ -30,8 +32,11 @@ std::optional<NodeSelector::Choice> NodeSelector::choose_shard(const RouteOpen& 
   if (peers.empty()) {
     return std::nullopt;
   }
-  const ShardId shard = eagerpipe::choose_shard(peers, route, stage_index_, settings_.node_policy).shard;
-  return Choice{shard, &peers_.get_link(shard)};
+  const PeerLoad& peer = eagerpipe::choose_shard(peers, route, stage_index_, settings_.node_policy);
+  if (!peer.is_local && peer.shard != route.hops[stage_index_]) {
+    host_health_.eject(context_.loop.get_time());
+  }
+  return Choice{peer.shard, &peers_.get_link(peer.shard)};
 }
 
 bool NodeSelector::has_move_target(ShardId source, double byte_rate) {
@@ -40,7 +45,8 @@ bool NodeSelector::has_move_target(ShardId source, double byte_rate) {
 }
 
 bool NodeSelector::try_limit_link(ShardId shard, double byte_rate) {
-  if (!peers_.get_peers().contains(shard) || settings_.node_policy == RoutingSettings::NodePolicy::kStaticHash ||
+  if (!peers_.get_peers().contains(shard) || peers_.get_peer(shard).is_local ||
+      settings_.node_policy == RoutingSettings::NodePolicy::kStaticHash ||
       bottleneck_.utilization > kLoadControl.saturated_utilization) {
     return false;
   }
@@ -104,6 +110,7 @@ void NodeSelector::end_interval() {
     for (const PeerLoad* peer : peers) {
       control_peer(peers, peers_.get_peer(peer->shard));
     }
+    return_streams(peers);
   }
 }
 
@@ -155,10 +162,11 @@ void NodeSelector::measure_link(PeerSet::Peer& peer, Duration elapsed, double pr
 
 void NodeSelector::control_peer(PeerLoads peers, PeerSet::Peer& peer) {
   // An ejection may concern only this pair of shards, so it must not make the other producers' streams move.
-  OverloadNotice notice = peer.is_healthy ? compute_excess(peers, peer) : OverloadNotice{};
+  OverloadNotice notice =
+      peer.is_healthy && !keeps_local_streams(peer) ? compute_excess(peers, peer) : OverloadNotice{};
   const std::optional<double> usual_delay_s = compute_usual_network_delay_s(peers, peer);
   const bool has_link_sample =
-      usual_delay_s && (!peer.is_silent() || peer.link.has_standing_delay()) &&
+      usual_delay_s && !peer.is_local && (!peer.is_silent() || peer.link.has_standing_delay()) &&
       from_seconds(std::max(peer.network_delay_s, *usual_delay_s)) > kLoadControl.min_network_delay;
   if (has_link_sample) {
     notice.node = context_.id.node;
@@ -182,7 +190,7 @@ void NodeSelector::control_peer(PeerLoads peers, PeerSet::Peer& peer) {
                             .suspect = peer.shard,
                             .message = "node " + name + " is silent or far slower than the others"});
     }
-  } else if (has_routes(peer) && peer.backlogged_time > kLoadControl.move_delay) {
+  } else if (!peer.is_local && has_routes(peer) && peer.backlogged_time > kLoadControl.move_delay) {
     relieve_link(peers, peer);
     peer.backlogged_time = {};
     peer.backlogged_bytes = 0;
@@ -212,6 +220,37 @@ void NodeSelector::relieve_link(PeerLoads peers, PeerSet::Peer& peer) {
   }
 }
 
+void NodeSelector::return_streams(PeerLoads peers) {
+  const TimePoint now = context_.loop.get_time();
+  LocalRoom room(peers);
+  host_health_.update(now, !room.is_empty());
+  if (room.is_empty() || !host_health_.is_healthy() || now < next_return_time_) {
+    return;
+  }
+  // By then the reports show the streams that have returned.
+  next_return_time_ = now + kLoadControl.move_delay;
+  const double input_ratio = convert_to_input_rate(peers, 1);
+  bool has_remote_streams = false;
+  size_t move_count = 0;
+  for (const PeerLoad* peer : peers) {
+    if (peer->is_local || move_count == kLoadControl.max_stream_moves || !has_routes(peers_.get_peer(peer->shard))) {
+      continue;
+    }
+    has_remote_streams = true;
+    std::vector<RoutedStream> streams = handlers_.list_streams(peer->shard);
+    std::ranges::stable_sort(streams, std::greater(), &RoutedStream::byte_rate);
+    for (const RoutedStream& stream : streams) {
+      if (move_count < kLoadControl.max_stream_moves && room.try_reserve(stream.byte_rate * input_ratio)) {
+        ++move_count;
+        stream.request_move();
+      }
+    }
+  }
+  if (has_remote_streams && move_count == 0) {
+    host_health_.eject(now);
+  }
+}
+
 nlohmann::json NodeSelector::describe_peers() const {
   constexpr std::array kStateNames{"healthy", "ejected", "probing"};
   nlohmann::json descriptions = nlohmann::json::array();
@@ -221,6 +260,7 @@ nlohmann::json NodeSelector::describe_peers() const {
         {{"node", context_.map.get().nodes[shard.node].name},
          {"shard", shard.index},
          {"state", peer.is_connected ? kStateNames.at(static_cast<size_t>(peer.health.get_state())) : "unreachable"},
+         {"is_local", peer.is_local},
          {"weight", peer.weight},
          {"standing_delay_s", peer.get_delay_s()},
          {"capacity_bytes_per_s", signal.capacity}});

@@ -63,6 +63,8 @@ class NodeSelector {
   void control_peer(PeerLoads peers, PeerSet::Peer& peer);
   /// Moves streams off a link with a lasting backlog, if the link itself is too slow.
   void relieve_link(PeerLoads peers, PeerSet::Peer& peer);
+  /// Asks streams on other hosts to move to the local shards, as far as those have room.
+  void return_streams(PeerLoads peers);
 
   const ShardContext& context_;
   RoutingSettings settings_;
@@ -76,6 +78,10 @@ class NodeSelector {
   TimePoint interval_start_;
   /// A decaying maximum of this shard's timer delays. If its machine is short of CPU, the peers' may be too.
   Duration scheduling_delay_{};
+  /// Streams return to this host only while this is healthy. It is ejected whenever the host cannot take a stream, so
+  /// the pause doubles with each relapse.
+  PeerHealth host_health_;
+  TimePoint next_return_time_;
   Timer timer_;
 };
 

@@ -22,6 +22,7 @@ std::vector<ShardId> list_shards(const ClusterMap& map, std::string_view role) {
 
 /// Returns the shards of `role` that `producer` uses. Each link costs reports, acknowledgments and keepalives, so in a
 /// large stage it is a window in which each shard has about as many producers as any other (journal/scale.md).
+/// The shards of the producer's host are always among them.
 std::vector<ShardId> select_subset(const ClusterMap& map, std::string_view role, ShardId producer) {
   std::vector<ShardId> shards = list_shards(map, role);
   const size_t producers_per_shard = kLoadControl.min_producers_per_shard;
@@ -33,8 +34,12 @@ std::vector<ShardId> select_subset(const ClusterMap& map, std::string_view role,
     const size_t window_count =
         std::clamp(producers_per_shard * shards.size() / producer_count, producers_per_shard + 1, shards.size());
     std::ranges::rotate(shards, shards.begin() + rank * shards.size() / producer_count);
-    const std::vector<ShardId> others(shards.begin() + window_count, shards.end());
-    shards.resize(window_count);
+    const auto is_local = [&](ShardId shard) {
+      return map.nodes[shard.node].shares_host_with(map.nodes[producer.node]);
+    };
+    const auto others_begin = std::stable_partition(shards.begin() + window_count, shards.end(), is_local);
+    const std::vector<ShardId> others(others_begin, shards.end());
+    shards.erase(others_begin, shards.end());
     // Streams must have a second node if one drains, or fails while no controller changes the map.
     std::set<NodeId> up_nodes;
     const auto add_node = [&](NodeId node) {
@@ -76,11 +81,17 @@ void PeerSet::apply_map() {
     return std::ranges::count(shards, entry.first) == 0 &&
            (entry.first.node >= map.nodes.size() || !is_down(map.nodes[entry.first.node]));
   });
+  const NodeInfo& own_node = map.nodes[context_.id.node];
   for (const ShardId shard : shards) {
+    const NodeInfo& node = map.nodes[shard.node];
     Peer& peer = peers_[shard];
     peer.shard = shard;
-    peer.node_shard_count = map.nodes[shard.node].shards.size();
-    peer.is_draining = map.nodes[shard.node].state == NodeState::kDraining;
+    peer.node_shard_count = node.shards.size();
+    peer.is_draining = node.state == NodeState::kDraining;
+    peer.is_local = node.shares_host_with(own_node);
+    peer.has_local_producer = std::ranges::any_of(map.nodes, [&](const NodeInfo& other) {
+      return node.shares_host_with(other) && other.role == own_node.role && other.is_running();
+    });
   }
   invalidate_weights();
   list_connected();

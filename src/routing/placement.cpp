@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/median.h"
+#include "routing/host_affinity.h"
 
 namespace eagerpipe {
 namespace {
@@ -262,6 +263,7 @@ PeerLoad& choose_shard(PeerLoads peers, const RouteOpen& route, size_t stage_ind
   prefer_peers(options, [&](const PeerLoad& peer) { return std::ranges::count(route.suspects, peer.shard) == 0; });
   if (policy != kStaticHash) {
     prefer_peers(options, [&](const PeerLoad& peer) { return fits_link(peer, rate) && !is_stalling(peers, peer); });
+    prefer_local_shards(peers, options, route.hops[stage_index], rate);
   }
   if (const auto previous = std::ranges::find(options, route.hops[stage_index], &PeerLoad::shard);
       previous != options.end()) {

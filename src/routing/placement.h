@@ -27,6 +27,9 @@ struct PeerLoad {
   Duration silent_time{};
   bool is_healthy = true;
   bool is_draining = false;
+  /// Its node shares a host with this producer, and with any running node of the producer's role.
+  bool is_local = false;
+  bool has_local_producer = false;
   /// The demand of the streams that this producer has placed since the report.
   double assigned_demand = 0;
   /// The fraction of the stage's demand that the shard should get.
