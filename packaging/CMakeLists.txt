@@ -7,7 +7,13 @@ foreach(program eagerpipe eagerpipe-bench)
 endforeach()
 
 install(TARGETS eagerpipe eagerpipe-bench RUNTIME_DEPENDENCY_SET libraries)
-install(FILES eagerpipe.service DESTINATION lib/systemd/system)
+function(install_unit unit state_directory config_name)
+  configure_file(eagerpipe.service.in ${unit} @ONLY)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit} DESTINATION lib/systemd/system)
+endfunction()
+install_unit(eagerpipe.service eagerpipe node)
+# For further nodes of a machine, such as reassembly beside ingress.
+install_unit(eagerpipe@.service eagerpipe-%i %i)
 install(FILES copyright ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/eagerpipe)
 # Code from the headers of these packages is compiled into the programs, so even the Debian package needs their notices.
 # They are optional so that `cmake --install` works on other distributions.
@@ -20,7 +26,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples ${PR
   ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/journal ${PROJECT_SOURCE_DIR}/experiments
   DESTINATION share/doc/eagerpipe PATTERN __pycache__ EXCLUDE)
 install(FILES ${PROJECT_SOURCE_DIR}/src/base/load_control.h DESTINATION share/doc/eagerpipe/src/base)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/scenarios DESTINATION share/eagerpipe)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/scenarios ${PROJECT_SOURCE_DIR}/bench/topologies DESTINATION share/eagerpipe)
 
 find_program(etcd_program etcd REQUIRED)
 install(PROGRAMS ${etcd_program} TYPE BIN COMPONENT bundled EXCLUDE_FROM_ALL)

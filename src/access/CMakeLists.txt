@@ -1,1 +1,1 @@
-eagerpipe_add_library(access eagerpipe_config nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib)
+eagerpipe_add_library(access eagerpipe_config eagerpipe_runtime nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib)

@@ -41,6 +41,14 @@ const std::string& ClientConfig::get_credential(CredentialKind kind) const {
   throw Error(ExitCode::kAccessDenied, fmt::format("the client configuration has no credentials.{}", get_name(kind)));
 }
 
+void check_congestion_control(const ConfigReader& reader, std::string_view key, const std::string& name) {
+  if (name != kDefaultCongestionControl) {
+    if (const std::string problem = find_congestion_control_problem(name); !problem.empty()) {
+      reader.reject(key, "an algorithm that this process may use, but " + problem);
+    }
+  }
+}
+
 ClientConfig load_client_config(const std::filesystem::path& path) {
   ConfigReader reader(std::filesystem::is_directory(path) ? path / "client.toml" : path);
   ClientConfig config;
@@ -55,6 +63,8 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
   reader.visit("controller_urls", config.controller_urls);
   reader.visit("node_urls", config.node_urls);
   reader.visit("ca_file", config.ca_file);
+  reader.visit("congestion_control", config.congestion_control);
+  check_congestion_control(reader, "congestion_control", config.congestion_control);
   for (const CredentialKind kind : {CredentialKind::kTap, CredentialKind::kConsumer, CredentialKind::kAdmin}) {
     read_credential(reader, kind, config);
   }
@@ -78,6 +88,9 @@ std::string format_client_config(const ClientConfig& config) {
                        {"credentials", credentials}};
   if (!config.ca_file.empty()) {
     document.insert("ca_file", config.ca_file.string());
+  }
+  if (config.congestion_control != kDefaultCongestionControl) {
+    document.insert("congestion_control", config.congestion_control);
   }
   return format_toml(document) + "\n";
 }

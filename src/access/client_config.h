@@ -5,9 +5,12 @@
 #include <string>
 #include <vector>
 
+#include "runtime/tcp_network.h"
 #include "transport/link.h"
 
 namespace eagerpipe {
+
+class ConfigReader;
 
 /// How a client reaches a cluster. docs/configuration.md describes its file.
 struct ClientConfig {
@@ -22,6 +25,7 @@ struct ClientConfig {
   std::string tenant = "default";
   /// PEM certificates that servers must chain to. Empty if the cluster does not use TLS.
   std::filesystem::path ca_file;
+  std::string congestion_control = kDefaultCongestionControl;
 
   /// Returns the credential of `kind`, or else the admin credential. Throws Error (kAccessDenied) if neither exists.
   const std::string& get_credential(CredentialKind kind) const;
@@ -30,6 +34,9 @@ struct ClientConfig {
 /// Reads the argument of `--cluster`: a directory made by `up` or `cluster init`, or a client configuration file.
 /// Throws Error (kBadConfiguration).
 ClientConfig load_client_config(const std::filesystem::path& path);
+
+/// Rejects `key` if this process cannot use its value `name`. The default is no error, because nobody has asked for it.
+void check_congestion_control(const ConfigReader& reader, std::string_view key, const std::string& name);
 
 /// The inverse of load_client_config.
 std::string format_client_config(const ClientConfig& config);

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/diagnostics.h"
 #include "cli/commands.h"
@@ -39,7 +39,8 @@ void check_config(const std::filesystem::path& path) {
   }
   SettingPrinter printer;
   config.visit_settings(printer);
-  print_diagnostic("{} is valid for node {} of role {}\n", path.string(), config.name, config.role);
+  print_diagnostic("{} is valid for node {} of role {}{}\n", path.string(), config.name, config.role,
+                   config.host.empty() ? "" : fmt::format(" on host {:?}", config.host));
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

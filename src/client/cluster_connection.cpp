@@ -16,7 +16,7 @@ constexpr Duration kSharedMapInterval = 50ms;
 
 ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind kind, Duration timeout,
                                      const SharedMap* shared_map)
-    : tcp_network_(loop_),
+    : tcp_network_(loop_, {""}, config.congestion_control),
       tls_network_(config.ca_file.empty()
                        ? nullptr
                        : std::make_unique<TlsNetwork>(loop_, tcp_network_, TlsFiles{.authority = config.ca_file})),

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include "runtime/host_network.h"
 #include "runtime/socket_address.h"
 
 namespace eagerpipe {
@@ -19,8 +20,9 @@ std::vector<std::string> list_source_hosts(const Endpoint& bind_addresses) {
 
 }  // namespace
 
-LoopThread::LoopThread(const std::string& thread_name, const NodeConfig& config, LinkEmulator* emulator)
-    : tcp_network_(loop_, list_source_hosts(config.bind_addresses)) {
+LoopThread::LoopThread(const std::string& thread_name, const NodeConfig& config, LinkEmulator* emulator,
+                       std::optional<size_t> shard_index)
+    : tcp_network_(loop_, list_source_hosts(config.bind_addresses), config.congestion_control) {
   if (emulator != nullptr) {
     emulated_network_ = std::make_unique<EmulatedNetwork>(loop_, *network_, *emulator);
     network_ = emulated_network_.get();
@@ -28,6 +30,12 @@ LoopThread::LoopThread(const std::string& thread_name, const NodeConfig& config,
   if (config.has_tls()) {
     tls_network_ = std::make_unique<TlsNetwork>(loop_, *network_, config.tls);
     network_ = tls_network_.get();
+  }
+  if (shard_index && !config.host.empty()) {
+    host_network_ =
+        std::make_unique<HostNetwork>(loop_, *network_, fmt::format("{} {}", config.cluster.id, config.host),
+                                      config.get_advertised_endpoint(*shard_index));
+    network_ = host_network_.get();
   }
   thread_ = std::thread([this, thread_name] {
     pthread_setname_np(pthread_self(), thread_name.c_str());

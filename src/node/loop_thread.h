@@ -14,8 +14,10 @@ namespace eagerpipe {
 /// An event loop on its own thread, with the network that the node's configuration asks for.
 class LoopThread {
  public:
-  /// `emulator` may be null. An exception from the loop ends the process.
-  LoopThread(const std::string& thread_name, const NodeConfig& config, LinkEmulator* emulator);
+  /// `emulator` may be null. Only the thread of a shard, which has a `shard_index`, shares memory with the nodes of its
+  /// host, because the agent tests the ports. An exception from the loop ends the process.
+  LoopThread(const std::string& thread_name, const NodeConfig& config, LinkEmulator* emulator,
+             std::optional<size_t> shard_index = std::nullopt);
   ~LoopThread() { stop(); }
 
   EpollLoop& get_loop() { return loop_; }
@@ -36,6 +38,7 @@ class LoopThread {
   TcpNetwork tcp_network_;
   std::unique_ptr<Network> emulated_network_;
   std::unique_ptr<Network> tls_network_;
+  std::unique_ptr<Network> host_network_;
   Network* network_ = &tcp_network_;
   std::thread thread_;
 };

@@ -121,6 +121,9 @@ Node::Node(NodeConfig config, std::function<void()> request_restart)
       emulator_(config_.emulator.port_rates_mbit_s.empty() ? nullptr
                                                            : std::make_unique<LinkEmulator>(config_.emulator)),
       agent_thread_("agent", config_, emulator_.get()) {
+  if (const std::string problem = find_congestion_control_problem(config_.congestion_control); !problem.empty()) {
+    spdlog::warn("the system's TCP congestion control applies instead of {}: {}", config_.congestion_control, problem);
+  }
   try {
     // A refused node must leave no shard behind, because the directory's owner would adopt it.
     start_shards(std::min<size_t>(find_missing_log_index(config_, 0), config_.shard_count));

@@ -41,7 +41,7 @@ class Node {
  private:
   struct ShardThread {
     ShardThread(size_t index, const NodeConfig& config, LinkEmulator* emulator)
-        : thread("shard-" + std::to_string(index), config, emulator), sandboxes(thread.get_loop()) {}
+        : thread("shard-" + std::to_string(index), config, emulator, index), sandboxes(thread.get_loop()) {}
 
     LoopThread thread;
     pid_t thread_id = 0;

@@ -6,6 +6,7 @@
 
 #include <fmt/format.h>
 
+#include "access/client_config.h"
 #include "access/credentials.h"
 #include "access/http_client.h"
 #include "base/files.h"
@@ -183,6 +184,7 @@ void NodeConfig::visit_settings(SettingVisitor& visitor) {
   visitor.visit("node.transfer_buffer_limit_bytes", transfer_buffer_limit_bytes, min_limit_bytes, UINT64_MAX);
   visitor.visit("node.preallocate_memory", is_memory_preallocated);
   visitor.visit("node.drain_timeout_s", drain_timeout);
+  visitor.visit("network.congestion_control", congestion_control);
   transport.visit_settings(visitor);
   routing.visit_settings(visitor);
   log.visit_settings(visitor);
@@ -196,10 +198,14 @@ Endpoint NodeConfig::get_bind_endpoint(size_t shard_index) const {
   return offset_tcp_ports(bind_addresses, shard_index);
 }
 
+Endpoint NodeConfig::get_advertised_endpoint(size_t shard_index) const {
+  return offset_tcp_ports(advertised_addresses, shard_index);
+}
+
 NodeInfo NodeConfig::describe(uint64_t incarnation) const {
   NodeInfo node{.name = name, .role = role, .zone = zone, .host = host, .incarnation = incarnation};
   for (size_t index = 0; index < shard_count; ++index) {
-    node.shards.push_back(offset_tcp_ports(advertised_addresses, index));
+    node.shards.push_back(get_advertised_endpoint(index));
   }
   node.admin_url = format_url(admin_advertised_address, has_tls());
   return node;
@@ -214,6 +220,7 @@ NodeConfig read_node_config(ConfigReader& reader) {
   config.cluster = read_cluster_identity(read_required_path(reader, "node.cluster_file"));
   config.data_directory = read_required_path(reader, "node.data_directory");
   config.visit_settings(reader);
+  check_congestion_control(reader, "network.congestion_control", config.congestion_control);
   read_listeners(reader, config);
   if (config.role == kControllerRole) {
     read_controller(reader, config);

@@ -10,6 +10,7 @@
 #include "ingress/ingress_role.h"
 #include "replication/log_shard.h"
 #include "runtime/link_emulator.h"
+#include "runtime/tcp_network.h"
 #include "runtime/tls_network.h"
 #include "sink/sink_role.h"
 #include "worker/worker_role.h"
@@ -51,6 +52,7 @@ struct NodeConfig {
   /// The addresses of shard 0, one per network port. Shard N adds N to the TCP ports.
   Endpoint bind_addresses;
   Endpoint advertised_addresses;
+  std::string congestion_control = kDefaultCongestionControl;
   Address admin_bind_address;
   Address admin_advertised_address;
   TlsFiles tls;
@@ -76,6 +78,7 @@ struct NodeConfig {
   bool has_stage() const { return !has_log() && role != kControllerRole; }
   bool has_tls() const { return !tls.authority.empty(); }
   Endpoint get_bind_endpoint(size_t shard_index) const;
+  Endpoint get_advertised_endpoint(size_t shard_index) const;
   /// This node's entry in the map.
   NodeInfo describe(uint64_t incarnation) const;
 };

@@ -226,6 +226,7 @@ class EmulatedNetwork::Connection final : private SocketHandler {
     flush_delay_line();
   }
 
+  size_t get_wire_index() const { return is_slow_ ? LinkEmulator::Wires::kSlowIndex : port_index_; }
   Duration get_receive_delay() const { return 2 * port_.delay - get_transmit_delay(port_); }
 
   void add_arrival(size_t size, TimePoint time) {
@@ -246,9 +247,9 @@ class EmulatedNetwork::Connection final : private SocketHandler {
       return;
     }
     const TimePoint now = loop_.get_time();
-    LinkEmulator::Wire& wire = network_.emulator_.receive_wires_[port_index_];
+    auto& wires = network_.emulator_.wires_->receive;
     while (receive_end_time_ <= now) {
-      wire.byte_count.fetch_add(reserved_bytes_, std::memory_order_relaxed);
+      wires[port_index_].byte_count.fetch_add(reserved_bytes_, std::memory_order_relaxed);
       if (reserved_bytes_ > 0) {
         readable_quanta_.push_back({reserved_bytes_, receive_end_time_});
       }
@@ -258,8 +259,8 @@ class EmulatedNetwork::Connection final : private SocketHandler {
       }
       const TimePoint ready_time = std::max({arrivals_.front().time, receive_end_time_, now - kMaxCatchUp});
       reserved_bytes_ = take_arrived_quantum(ready_time);
-      receive_end_time_ = reserve_wire(is_slow_ ? network_.emulator_.slow_receive_wire_ : wire, ready_time, ready_time,
-                                       get_serialization_time(port_, reserved_bytes_));
+      receive_end_time_ =
+          reserve_wire(wires[get_wire_index()], ready_time, ready_time, get_serialization_time(port_, reserved_bytes_));
     }
     if (reserved_bytes_ > 0) {
       receive_timer_.start_at(receive_end_time_);
@@ -300,9 +301,8 @@ class EmulatedNetwork::Connection final : private SocketHandler {
     while (credit_bytes_ < size && !credit_timer_.is_active()) {
       const size_t part_size = std::min(size - credit_bytes_, get_quantum_bytes(port_));
       const Duration duration = get_serialization_time(port_, part_size);
-      LinkEmulator& emulator = network_.emulator_;
-      transmit_end_time_ = reserve_wire(is_slow_ ? emulator.slow_transmit_wire_ : emulator.transmit_wires_[port_index_],
-                                        floor_time, std::max(transmit_end_time_, floor_time), duration);
+      transmit_end_time_ = reserve_wire(network_.emulator_.wires_->transmit[get_wire_index()], floor_time,
+                                        std::max(transmit_end_time_, floor_time), duration);
       credit_time_ = transmit_end_time_ - duration;
       if (credit_time_ <= now + kReservationSlack) {
         credit_bytes_ += part_size;
@@ -328,7 +328,7 @@ class EmulatedNetwork::Connection final : private SocketHandler {
     const size_t total_size = get_total_size(buffers);
     const size_t size = total_size == 0 ? 0 : inner_->write(buffers);
     is_inner_blocked_ = size < total_size;
-    network_.emulator_.transmit_wires_[port_index_].byte_count.fetch_add(size, std::memory_order_relaxed);
+    network_.emulator_.wires_->transmit[port_index_].byte_count.fetch_add(size, std::memory_order_relaxed);
     return size;
   }
 

@@ -1,9 +1,11 @@
 #include "runtime/link_emulator.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/files.h"
 
 namespace eagerpipe {
 namespace {
@@ -49,10 +51,29 @@ EmulatedPort apply_port_values(EmulatedPort port, const nlohmann::json& request)
 
 }  // namespace
 
-LinkEmulator::LinkEmulator(const EmulatorSettings& settings)
-    : transmit_wires_(settings.port_rates_mbit_s.size()), receive_wires_(settings.port_rates_mbit_s.size()) {
+LinkEmulator::LinkEmulator(const EmulatorSettings& settings) {
+  EAGERPIPE_CHECK(settings.port_rates_mbit_s.size() <= Wires::kSlowIndex);
+  if (!settings.port_file.empty()) {
+    map_wires(settings.port_file);
+  }
   for (const double rate_mbit_s : settings.port_rates_mbit_s) {
     state_.ports.push_back({rate_mbit_s, settings.port_delay});
+  }
+}
+
+void LinkEmulator::map_wires(const std::filesystem::path& path) {
+  if (std::filesystem::exists(path) && !std::filesystem::is_empty(path) &&
+      std::filesystem::file_size(path) != sizeof(Wires)) {
+    throw Error(ExitCode::kBadConfiguration, fmt::format("emulator.port_file {} has other content", path.string()));
+  }
+  const FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  // With allocated blocks, a full disk causes no SIGBUS later.
+  errno = file.is_valid() ? posix_fallocate(file.get(), 0, sizeof(Wires)) : errno;
+  check_file_operation(errno == 0, "create emulator.port_file", path);
+  wires_ = &shared_wires_.emplace(file).get();
+  // The file may have times from before a reboot.
+  for (size_t index = 0; index <= Wires::kSlowIndex; ++index) {
+    wires_->transmit.at(index).free_time = wires_->receive.at(index).free_time = TimePoint();
   }
 }
 

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <filesystem>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -10,6 +13,7 @@
 
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
+#include "runtime/shared_mapping.h"
 
 namespace eagerpipe {
 
@@ -17,12 +21,15 @@ struct EmulatorSettings {
   /// One per port; 0 is unlimited. Without any, there is no emulator.
   std::vector<double> port_rates_mbit_s;
   Duration port_delay{};
+  /// Emulators that name one file share the time on their ports, as the nodes of one host do. Empty for none.
+  std::filesystem::path port_file;
 
   /// `Visitor` also takes lists, which SettingVisitor does not.
   template <class Visitor>
   void visit_settings(Visitor& visitor) {
     visitor.visit("emulator.port_rates_mbit_s", port_rates_mbit_s);
     visitor.visit("emulator.port_delay_ms", port_delay);
+    visitor.visit("emulator.port_file", port_file);
   }
 };
 
@@ -56,6 +63,7 @@ class LinkEmulator {
     uint64_t reset_count = 0;
   };
 
+  /// Throws if the settings' port file cannot be mapped.
   explicit LinkEmulator(const EmulatorSettings& settings);
 
   EmulatedPort get_port(size_t port_index) const;
@@ -71,18 +79,27 @@ class LinkEmulator {
   /// Closes every connection once.
   void reset_connections();
 
-  uint64_t get_sent_bytes(size_t port_index) const { return transmit_wires_.at(port_index).byte_count; }
-  uint64_t get_received_bytes(size_t port_index) const { return receive_wires_.at(port_index).byte_count; }
+  uint64_t get_sent_bytes(size_t port_index) const { return wires_->transmit.at(port_index).byte_count; }
+  uint64_t get_received_bytes(size_t port_index) const { return wires_->receive.at(port_index).byte_count; }
 
  private:
   friend class EmulatedNetwork;
 
+  /// Indexed by port. The last element is the path to State::slow_addresses.
+  struct Wires {
+    static constexpr size_t kSlowIndex = 8;
+
+    std::array<Wire, kSlowIndex + 1> transmit;
+    std::array<Wire, kSlowIndex + 1> receive;
+  };
+
+  void map_wires(const std::filesystem::path& path);
   void change_state(const std::function<void(State&)>& change);
 
-  std::vector<Wire> transmit_wires_;
-  std::vector<Wire> receive_wires_;
-  Wire slow_transmit_wire_;
-  Wire slow_receive_wire_;
+  Wires private_wires_;
+  std::optional<SharedMapping<Wires>> shared_wires_;
+  /// One of the two.
+  Wires* wires_ = &private_wires_;
   mutable std::mutex mutex_;
   State state_;
   std::list<std::function<void(const State&)>> subscribers_;

@@ -7,33 +7,34 @@
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include "base/error.h"
 #include "runtime/basic_socket.h"
+#include "runtime/socket_listener.h"
 #include "runtime/socket_options.h"
 
 namespace eagerpipe {
 namespace {
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
-constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr const char* kEndOfStreamReason = "the peer closed the connection";
 
 using IoVectors = absl::InlinedVector<iovec, 64>;
 
+bool set_congestion_control(const FileDescriptor& socket, std::string_view name) {
+  return setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+}
+
 /// Accepted sockets inherit these options from their listener.
-FileDescriptor create_socket(int family) {
+FileDescriptor create_socket(int family, std::string_view congestion_control) {
   FileDescriptor socket(::socket(family, SOCK_STREAM | kSocketFlags, 0));
   if (socket.is_valid()) {
     set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR);
     set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY);
-    // Refused without privileges unless net.ipv4.tcp_allowed_congestion_control lists it; the default then applies.
-    constexpr std::string_view kAlgorithm = "cubic";
-    setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+    set_congestion_control(socket, congestion_control);
   }
   return socket;
 }
@@ -79,14 +80,16 @@ class TcpSocket final : public BufferedSocket {
     start_watching(std::move(descriptor));
   }
 
-  TcpSocket(EpollLoop& loop, HostResolver& resolver, const SocketAddress& source, Address peer)
+  TcpSocket(EpollLoop& loop, HostResolver& resolver, const SocketAddress& source, Address peer,
+            const std::string& congestion_control)
       : BufferedSocket(loop), loop_(loop), peer_(std::move(peer)), is_write_blocked_(true) {
     const SocketAddress destination = parse_address(peer_);
     if (destination.error == nullptr) {
-      start_connecting(source, destination);
+      start_connecting(source, destination, congestion_control);
     } else {
-      resolution_ = std::make_unique<HostResolver::Request>(
-          resolver, peer_, [this, source](const SocketAddress& resolved) { start_connecting(source, resolved); });
+      resolution_ = std::make_unique<HostResolver::Request>(resolver, peer_, [=, this](const SocketAddress& resolved) {
+        start_connecting(source, resolved, congestion_control);
+      });
     }
   }
 
@@ -182,12 +185,13 @@ class TcpSocket final : public BufferedSocket {
     return size > 0;
   }
 
-  void start_connecting(const SocketAddress& source, const SocketAddress& destination) {
+  void start_connecting(const SocketAddress& source, const SocketAddress& destination,
+                        std::string_view congestion_control) {
     if (destination.error != nullptr) {
       report_closed(fmt::format("cannot resolve {}: {}", peer_.host, destination.error));
       return;
     }
-    FileDescriptor descriptor = create_socket(destination.get_family());
+    FileDescriptor descriptor = create_socket(destination.get_family(), congestion_control);
     bool is_started = descriptor.is_valid();
     if (is_started && source.get_family() == destination.get_family()) {
       // Otherwise each connection would take a TCP port for itself, whatever its destination.
@@ -251,42 +255,6 @@ class TcpSocket final : public BufferedSocket {
   bool is_polled_ = false;
 };
 
-class TcpListener final : public Listener {
- public:
-  TcpListener(EpollLoop& loop, FileDescriptor descriptor, Network::AcceptHandler handler)
-      : loop_(loop),
-        descriptor_(std::move(descriptor)),
-        handler_(std::move(handler)),
-        retry_timer_(loop, [this] { accept_connection(); }),
-        watch_(loop, descriptor_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_connection(); }) {}
-
- private:
-  /// Takes one connection per call, so that the handler may destroy the listener.
-  void accept_connection() {
-    SocketAddress peer{.size = sizeof(peer.storage)};
-    FileDescriptor descriptor(
-        accept4(descriptor_.get(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size, kSocketFlags));
-    if (descriptor.is_valid()) {
-      is_failing_ = false;
-      retry_timer_.start_after({});
-      handler_(std::make_unique<TcpSocket>(loop_, std::move(descriptor), peer.to_address()));
-    } else if (errno != EAGAIN) {
-      // Without file descriptors or memory, connections wait in the backlog.
-      if (!std::exchange(is_failing_, true)) {
-        spdlog::warn("cannot accept a connection: {}", std::strerror(errno));
-      }
-      retry_timer_.start_after(kAcceptRetryDelay);
-    }
-  }
-
-  EpollLoop& loop_;
-  FileDescriptor descriptor_;
-  Network::AcceptHandler handler_;
-  Timer retry_timer_;
-  EpollLoop::Watch watch_;
-  bool is_failing_ = false;
-};
-
 SocketAddress resolve_local_address(const Address& address) {
   SocketAddress resolved = resolve_address(address);
   if (resolved.error != nullptr) {
@@ -298,7 +266,19 @@ SocketAddress resolve_local_address(const Address& address) {
 
 }  // namespace
 
-TcpNetwork::TcpNetwork(EpollLoop& loop, const std::vector<std::string>& source_hosts) : loop_(loop), resolver_(loop) {
+std::string find_congestion_control_problem(const std::string& name) {
+  const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
+  if (set_congestion_control(probe, name)) {
+    return "";
+  }
+  if (errno == EPERM) {
+    return "net.ipv4.tcp_allowed_congestion_control does not list it";
+  }
+  return errno == ENOENT ? "the kernel does not have it" : std::strerror(errno);
+}
+
+TcpNetwork::TcpNetwork(EpollLoop& loop, const std::vector<std::string>& source_hosts, std::string congestion_control)
+    : loop_(loop), resolver_(loop), congestion_control_(std::move(congestion_control)) {
   for (const std::string& host : source_hosts) {
     source_addresses_.push_back(host.empty() ? SocketAddress{} : resolve_local_address({host, 0}));
   }
@@ -306,7 +286,7 @@ TcpNetwork::TcpNetwork(EpollLoop& loop, const std::vector<std::string>& source_h
 
 std::unique_ptr<Listener> TcpNetwork::listen(size_t /*port_index*/, const Address& address, AcceptHandler handler) {
   const SocketAddress local = resolve_local_address(address);
-  FileDescriptor descriptor = create_socket(local.get_family());
+  FileDescriptor descriptor = create_socket(local.get_family(), congestion_control_);
   // An interface without carrier may get its address later.
   set_socket_option(descriptor, IPPROTO_IP, IP_FREEBIND);
   if (!descriptor.is_valid() || bind(descriptor.get(), local.get(), local.size) != 0 ||
@@ -314,11 +294,15 @@ std::unique_ptr<Listener> TcpNetwork::listen(size_t /*port_index*/, const Addres
     const char* reason = std::strerror(errno);
     throw Error(ExitCode::kFailure, fmt::format("cannot listen on {}: {}", format_address(address), reason));
   }
-  return std::make_unique<TcpListener>(loop_, std::move(descriptor), std::move(handler));
+  return std::make_unique<SocketListener>(
+      loop_, std::move(descriptor),
+      [&loop = loop_, handler = std::move(handler)](FileDescriptor accepted, const SocketAddress& peer) {
+        handler(std::make_unique<TcpSocket>(loop, std::move(accepted), peer.to_address()));
+      });
 }
 
 std::unique_ptr<Socket> TcpNetwork::connect(size_t port_index, const Address& address) {
-  return std::make_unique<TcpSocket>(loop_, resolver_, source_addresses_.at(port_index), address);
+  return std::make_unique<TcpSocket>(loop_, resolver_, source_addresses_.at(port_index), address, congestion_control_);
 }
 
 }  // namespace eagerpipe

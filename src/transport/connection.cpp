@@ -95,7 +95,7 @@ size_t Connection::read_available() {
     const size_t target_bytes = target_.size();
     const std::array<MutableByteView, 2> buffers{target_, lookahead};
     const size_t size = socket_->read(std::span(buffers).subspan(target_.empty() ? 1 : 0));
-    port_status_.received_bytes += size;
+    port_status_.received_bytes += uses_port_ ? size : 0;
     total_bytes += size;
     const size_t direct_bytes = std::min(size, target_bytes);
     if (direct_bytes > 0) {
@@ -248,7 +248,7 @@ void Connection::flush() {
       total_bytes += buffers[i].size();
     }
     const size_t size = socket_->write(std::span(buffers).first(buffer_count));
-    port_status_.sent_bytes += size;
+    port_status_.sent_bytes += uses_port_ ? size : 0;
     is_blocked_ = size < total_bytes;
     remove_written(size);
   }

@@ -47,6 +47,8 @@ class Connection final : private SocketHandler {
   /// Of the frame that is being reported.
   TimePoint get_arrival_time() const { return socket_->get_arrival_time(); }
   DescriptorUsage get_descriptor_usage() const { return socket_->get_descriptor_usage(); }
+  /// False within a host. Such bytes count in no PortStatus.
+  bool uses_port() const { return uses_port_; }
   void close();
   /// Discards all further input.
   void ignore_input();
@@ -102,6 +104,7 @@ class Connection final : private SocketHandler {
   std::string peer_name_;
   size_t path_index_ = 0;
   bool has_checksums_ = true;
+  bool uses_port_ = socket_->uses_port();
   bool is_blocked_;
   bool is_input_incomplete_ = false;
 

@@ -89,6 +89,10 @@ void PathOpener::tick(TimePoint now, double best_rate) {
 }
 
 size_t PathOpener::get_needed_count(TimePoint now) const {
+  // Within a host, a second connection adds no capacity.
+  if (std::ranges::any_of(paths_, [](const Path& path) { return path.connection && !path.connection->uses_port(); })) {
+    return 0;
+  }
   if (now < cross_until_) {
     return paths_.size();
   }

@@ -6,6 +6,7 @@
 #include "runtime/emulated_network.h"
 #include "runtime/tcp_network.h"
 #include "sim/runtime/simulation.h"
+#include "tests/base/temporary_directory.h"
 #include "tests/runtime/real_loop.h"
 #include "tests/runtime/test_peer.h"
 
@@ -77,6 +78,27 @@ TEST_F(LinkEmulatorTest, SharesEachDirectionFairlyAcrossShards) {
   }
   EXPECT_NEAR(emulator.get_sent_bytes(0), kBytesPerSecond, kBytesPerSecond / 100);
   EXPECT_NEAR(emulator.get_received_bytes(0), kBytesPerSecond, kBytesPerSecond / 100);
+}
+
+TEST_F(LinkEmulatorTest, EmulatorsWithOnePortFileShareTheRate) {
+  const TemporaryDirectory directory;
+  const EmulatorSettings settings{.port_rates_mbit_s = {100}, .port_file = directory.get_path() / "ports"};
+  std::array<LinkEmulator, 2> emulators{LinkEmulator(settings), LinkEmulator(settings)};
+  shards.clear();
+  for (LinkEmulator& node_emulator : emulators) {
+    shards.emplace_back(simulation.add_process("node"), node_emulator);
+  }
+  add_pair();
+  add_pair();
+  for (Pair& pair : pairs) {
+    pair.local.send(kEndlessBytes);
+  }
+  simulation.run_for(1s);
+  for (const Pair& pair : pairs) {
+    EXPECT_NEAR(pair.remote.received_bytes, kBytesPerSecond / 2, kBytesPerSecond / 100);
+  }
+  pairs.clear();
+  shards.clear();
 }
 
 TEST_F(LinkEmulatorTest, HoldsTheRateWhenTheThreadIsLate) {

@@ -1,6 +1,9 @@
 #include "runtime/tcp_network.h"
 
+#include <filesystem>
+
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include "tests/runtime/real_loop.h"
@@ -54,6 +57,29 @@ TEST_F(TcpNetworkTest, WritingToAClosedPeerEndsTheSocketWithoutASignal) {
   server.socket.reset();
   client.send(10'000'000);
   EXPECT_TRUE(run_until(loop, [&] { return client.close_reason.has_value(); }));
+}
+
+TEST_F(TcpNetworkTest, BothEndsUseTheirNetworksCongestionControl) {
+  const auto count_reno_sockets = [] {
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {
+      std::array<char, 16> name{};
+      socklen_t size = name.size();
+      getsockopt(std::stoi(entry.path().filename()), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+      return std::string_view(name.data()) == "reno";
+    });
+  };
+  TcpNetwork reno_network(loop, {""}, "reno");
+  listener.reset();
+  listener = reno_network.listen(0, reserved.address, server.create_accept_handler());
+  const auto initial_count = count_reno_sockets();
+  client.attach(reno_network.connect(0, reserved.address));
+  ASSERT_TRUE(run_until(loop, [&] { return server.socket != nullptr; }));
+  EXPECT_EQ(count_reno_sockets(), initial_count + 2);
+}
+
+TEST(CongestionControlTest, ReportsAnAlgorithmThatTheKernelLacks) {
+  EXPECT_EQ(find_congestion_control_problem("reno"), "");
+  EXPECT_EQ(find_congestion_control_problem("no-such-name"), "the kernel does not have it");
 }
 
 TEST_F(TcpNetworkTest, RefusesAnAddressThatIsInUse) {
