@@ -90,7 +90,8 @@ void add_scenario_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--set", host.settings, "Override a setting of every node")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
-  command.add_option("--topology", arguments.topology_path, "Replace node and shard counts")->type_name("FILE");
+  command.add_option("--topology", arguments.topology_path, "Replace node and shard counts, and share hosts")
+      ->type_name("FILE");
   command.add_option("--duration", arguments.duration_s, "Replace the scenario's duration_s")->type_name("SECONDS");
   command.add_option("--storage", arguments.storage, "Replace the scenario's storage")
       ->check(CLI::IsMember({"tmpfs", "disk"}));
@@ -114,7 +115,7 @@ void add_run_command(CLI::App& app, Arguments& arguments) {
   scale->check(CLI::Range(1e-3, 1024.0));
   command.add_flag("--find-capacity", arguments.finds_capacity, "Search for the highest load that passes")
       ->excludes(scale);
-  CLI::Option* tls = command.add_flag("--tls", arguments.run.host.is_tls_enabled, "Use TLS on every link");
+  command.add_flag("--tls", arguments.run.is_tls_enabled, "Use TLS on every link");
   for (const auto& [name, hosts] :
        {std::pair("--node-host", &arguments.node_hosts), std::pair("--tap-host", &arguments.tap_hosts),
         std::pair("--consumer-host", &arguments.consumer_hosts)}) {
@@ -122,7 +123,6 @@ void add_run_command(CLI::App& app, Arguments& arguments) {
         ->type_name("HOST:PORT,...")
         ->delimiter(',')
         ->allow_extra_args(false)
-        ->excludes(tls)
         ->needs("--secret-file");
   }
   command.get_option("--results")->excludes("--consumer-host");
@@ -152,7 +152,7 @@ void add_host_command(CLI::App& app, Arguments& arguments) {
     const Address address = resolve_host(arguments.listen_address);
     if (!is_loopback_host(address.host) && !arguments.run.host.is_plaintext_allowed) {
       throw Error(ExitCode::kUsage,
-                  "a benchmark does not use TLS, so --listen beyond loopback needs --allow-plaintext");
+                  "the runner's requests are not encrypted, so --listen beyond loopback needs --allow-plaintext");
     }
     install_interruption_handlers();
     serve_runners(address, arguments.run.host);

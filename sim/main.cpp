@@ -24,6 +24,7 @@ struct Options {
   bool has_seed = false;
   RunOptions run;
   std::filesystem::path scenario_path;
+  std::filesystem::path topology_path;
   double byte_scale = 1;
   bool generates_scenarios = false;
   std::filesystem::path output_directory;
@@ -62,7 +63,7 @@ SeedOutcome run_scenario_quietly(const Options& options, const nlohmann::json& d
 }
 
 int run_scenario_file(Options options) {
-  auto document = nlohmann::json::parse(bench::read_scenario_text(options.scenario_path, {}));
+  auto document = nlohmann::json::parse(bench::read_scenario_text(options.scenario_path, options.topology_path));
   bench::scale_scenario_bytes(document, options.byte_scale);
   if (!options.has_seed) {
     options.seeds.first_seed = bench::parse_scenario(document.dump()).seed;
@@ -142,6 +143,8 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember(profile_names));
   CLI::Option* scenario =
       app.add_option("--scenario", options.scenario_path, "Simulates a scenario file of eagerpipe-bench instead");
+  app.add_option("--topology", options.topology_path, "Replaces the scenario's node counts and shared hosts")
+      ->needs(scenario);
   app.add_option("--byte-scale", options.byte_scale,
                  "Scales the scenario's rates, ports and chunks, at equal utilization")
       ->check(CLI::Range(1e-3, 1e3))

@@ -13,7 +13,7 @@ namespace eagerpipe::bench {
 namespace {
 
 /// The last character is the format's version.
-constexpr std::string_view kMagic = "eagerpipe history 4";
+constexpr std::string_view kMagic = "eagerpipe history 5";
 
 }  // namespace
 

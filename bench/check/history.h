@@ -4,8 +4,11 @@
 
 #include <array>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
+
+#include <cereal/types/map.hpp>
 
 #include "bench/scenario/workload.h"
 #include "eagerpipe/serialization.h"
@@ -28,7 +31,7 @@ inline constexpr uint32_t kUnknownStream = UINT32_MAX;
 struct ChunkRecord {
   double due_s = 0;
   double accepted_s = kInfinity;
-  /// hash_result of the sequential computation; set for accepted chunks.
+  /// hash_result of the sequential computation; set if may_have_result.
   uint64_t expected_hash = 0;
   uint32_t byte_count = 0;
   /// How late the load generator noticed that the chunk was due. Saturates.
@@ -40,6 +43,9 @@ struct ChunkRecord {
   /// It was fully sent, and neither an acknowledgment nor a busy reply has followed.
   bool is_awaiting_reply : 1 = false;
   uint8_t padding = 0;
+
+  /// A result may overtake the acknowledgment, and the run may end in between.
+  bool may_have_result() const { return accepted_s != kInfinity || is_awaiting_reply; }
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -200,6 +206,28 @@ struct MachineRecord {
   }
 };
 
+struct SiteRecord {
+  uint32_t index = 0;
+  /// The mean cores that the hypervisor withheld from the site's tap machine, from the warm-up to the end of the load.
+  double steal_cores = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(index, steal_cores);
+  }
+};
+
+/// The accepted chunks of a stream that ingress keeps because they have no result yet.
+struct PendingChunks {
+  uint64_t begin_sequence = 0;
+  uint64_t end_sequence = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(begin_sequence, end_sequence);
+  }
+};
+
 struct History {
   /// The arguments of parse_scenario.
   std::string scenario_text;
@@ -217,7 +245,13 @@ struct History {
   double end_s = 0;
   /// When the drain timed out with chunks in flight. Results that arrived afterwards are late.
   double drain_timeout_s = kInfinity;
+  /// False for a run that was ended early. Its results are not compared.
+  bool has_expected_results = true;
   std::vector<StreamRecord> streams;
+  /// By stream index, at the end of a run that has not drained.
+  std::map<uint32_t, PendingChunks> pending_chunks;
+  /// Empty in the simulator.
+  std::vector<SiteRecord> sites;
   /// Each stream's results are in order of arrival.
   std::vector<ResultRecord> results;
   std::vector<NodeRecord> nodes;
@@ -238,8 +272,8 @@ struct History {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(scenario_text, load_scale, settings, offered_mbit_s, is_tls_enabled, remote_host_count, clock_error_s,
-            startup_s, end_s, drain_timeout_s, streams, results, nodes, machines, faults, replication_changes,
-            partition_changes, generator_cpu_s, traffic, warmup_traffic, errors);
+            startup_s, end_s, drain_timeout_s, has_expected_results, streams, pending_chunks, sites, results, nodes,
+            machines, faults, replication_changes, partition_changes, generator_cpu_s, traffic, warmup_traffic, errors);
   }
 };
 

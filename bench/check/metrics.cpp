@@ -45,6 +45,20 @@ MetricValue count_lost_chunks(const Selection& selection) {
       .get_count();
 }
 
+MetricValue count_unfinished_chunks(const Selection& selection) {
+  const History& history = selection.get_run().history;
+  size_t count = 0;
+  for (const auto& entry : history.pending_chunks) {
+    const StreamRecord& stream = history.streams.at(entry.first);
+    selection.visit_chunks(stream, [&](const ChunkRecord& chunk, double delivered_s) {
+      const auto sequence = static_cast<uint64_t>(&chunk - stream.chunks.data());
+      const bool is_pending = entry.second.begin_sequence <= sequence && sequence < entry.second.end_sequence;
+      count += is_pending && chunk.accepted_s != kInfinity && delivered_s == kInfinity ? 1 : 0;
+    });
+  }
+  return require_chunks(selection, count);
+}
+
 MetricValue count_late_chunks(const Selection& selection) {
   const double timeout_s = selection.get_run().history.drain_timeout_s;
   const auto is_late = [&](const ChunkRecord&, double delivered_s) {
@@ -72,6 +86,11 @@ MetricValue count_defects(const Selection& selection) {
                (chunk == nullptr || (selection.contains_stream(run.history.streams[item.result->stream_index]) &&
                                      selection.contains_chunk(*chunk)));
       }));
+}
+
+MetricValue count_incorrect_results(const Selection& selection) {
+  const MetricValue count = count_defects<Defect::kIncorrect>(selection);
+  return count > 0 || selection.get_run().history.has_expected_results ? count : MetricValue();
 }
 
 template <int kPerMille>
@@ -135,10 +154,11 @@ struct Metric {
 
 constexpr Metric kMetrics[] = {
     {"lost_chunk_count", true, count_lost_chunks},
+    {"unfinished_chunk_count", true, count_unfinished_chunks},
     {"late_chunk_count", true, count_late_chunks},
     {"duplicate_result_count", true, count_defects<Defect::kDuplicate>},
     {"order_violation_count", true, count_defects<Defect::kOutOfOrder>},
-    {"incorrect_result_count", true, count_defects<Defect::kIncorrect>},
+    {"incorrect_result_count", true, count_incorrect_results},
     {"unanswered_chunk_count", true, count_unanswered_chunks},
     {"buffer_limit_violation_count", true, count_buffer_limit_violations},
     {"max_memory_excess_bytes", true, compute_max_memory_excess_bytes},

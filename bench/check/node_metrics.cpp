@@ -64,6 +64,27 @@ double compute_mean_rate_factor(const RunAnalysis& run, const NodeRecord& node, 
   return sum / window_s.get_length();
 }
 
+/// The part of each port's utilization that is due to the bytes of `node`.
+std::vector<MetricValue> compute_own_port_utilizations(const RunAnalysis& run, const NodeRecord& node, Range window_s) {
+  const NodeSample* first = node.find_status(window_s.begin);
+  const NodeSample* last = node.find_status(window_s.end);
+  if (first == nullptr || last == nullptr || first->pid != last->pid) {
+    return {};
+  }
+  const Range sampled_s{first->time_s, last->time_s};
+  const std::vector<double>& rates_mbit_s = find_role(run.scenario, node)->port_rates_mbit_s;
+  std::vector<MetricValue> utilizations(
+      std::min({first->port_bytes.size(), last->port_bytes.size(), 2 * rates_mbit_s.size()}));
+  for (size_t index = 0; index < utilizations.size(); ++index) {
+    const double capacity_mbit =
+        rates_mbit_s[index / 2] * compute_mean_rate_factor(run, node, index / 2, sampled_s) * sampled_s.get_length();
+    if (capacity_mbit > 0) {
+      utilizations[index] = (last->port_bytes[index] - first->port_bytes[index]) * 8 / 1e6 / capacity_mbit;
+    }
+  }
+  return utilizations;
+}
+
 double compute_mean(const std::vector<double>& values) {
   return std::reduce(values.begin(), values.end()) / values.size();
 }
@@ -145,20 +166,18 @@ MetricValue count_unplanned_exits(const Selection& selection) {
 }
 
 std::vector<MetricValue> compute_port_utilizations(const RunAnalysis& run, const NodeRecord& node, Range window_s) {
-  const NodeSample* first = node.find_status(window_s.begin);
-  const NodeSample* last = node.find_status(window_s.end);
-  if (first == nullptr || last == nullptr || first->pid != last->pid) {
+  const std::vector<std::string> names = run.scenario.cluster.list_host_nodes(node.name);
+  if (names.front() != node.name) {
     return {};
   }
-  const Range sampled_s{first->time_s, last->time_s};
-  const std::vector<double>& rates_mbit_s = find_role(run.scenario, node)->port_rates_mbit_s;
-  std::vector<MetricValue> utilizations(
-      std::min({first->port_bytes.size(), last->port_bytes.size(), 2 * rates_mbit_s.size()}));
-  for (size_t index = 0; index < utilizations.size(); ++index) {
-    const double capacity_mbit =
-        rates_mbit_s[index / 2] * compute_mean_rate_factor(run, node, index / 2, sampled_s) * sampled_s.get_length();
-    if (capacity_mbit > 0) {
-      utilizations[index] = (last->port_bytes[index] - first->port_bytes[index]) * 8 / 1e6 / capacity_mbit;
+  std::vector<MetricValue> utilizations = compute_own_port_utilizations(run, node, window_s);
+  for (const std::string& name : std::span(names).subspan(1)) {
+    if (const auto other = std::ranges::find(run.history.nodes, name, &NodeRecord::name);
+        other != run.history.nodes.end()) {
+      const std::vector<MetricValue> addends = compute_own_port_utilizations(run, *other, window_s);
+      for (size_t index = 0; index < std::min(utilizations.size(), addends.size()); ++index) {
+        utilizations[index] = addends[index] ? utilizations[index].value_or(0) + *addends[index] : utilizations[index];
+      }
     }
   }
   return utilizations;

@@ -23,7 +23,7 @@ MetricValue compute_no_compute_fraction(const Selection& selection);
 double compute_cpu_s(const NodeRecord& node, Range interval_s);
 
 /// Indexed like NodeSample::port_bytes. Empty if the node was not sampled at both ends of `window_s`; an element is
-/// nothing if its port has no rate.
+/// nothing if its port has no rate. The ports of a shared host, with the bytes of all its nodes, belong to the first.
 std::vector<MetricValue> compute_port_utilizations(const RunAnalysis& run, const NodeRecord& node, Range window_s);
 
 /// From a fault until the cluster map last returned to full replication before the next fault; 0 if it never left it.

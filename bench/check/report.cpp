@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/check/healthy_sites.h"
 #include "bench/check/node_metrics.h"
 #include "bench/check/series.h"
 #include "bench/check/tail_report.h"
@@ -225,6 +226,11 @@ Report create_report(const History& history) {
       failure_reasons.push_back(fmt::format("{} is {}", metric, metrics[metric].dump()));
     }
   }
+  if (metrics["unfinished_chunk_count"] > 0) {
+    failure_reasons.push_back(
+        fmt::format("the run is unfinished: ingress still holds {} of the chunks without a result",
+                    metrics["unfinished_chunk_count"].dump()));
+  }
   if (failure_reasons.empty() && history.drain_timeout_s != kInfinity) {
     failure_reasons.emplace_back("chunks were in flight after drain_timeout_s");
   }
@@ -253,6 +259,7 @@ Report create_report(const History& history) {
           {"roles", describe_roles(run)},
           {"machines", describe_machines(history)},
           {"steal_cores", compute_steal_cores(history)},
+          {"healthy_sites", describe_healthy_sites(run)},
           {"generator", generator},
           {"traffic", describe_traffic(history)},
           {"chunk_timeline", create_chunk_timeline(run)},

@@ -71,6 +71,24 @@ std::string format_machines(const Report& report) {
   return format_section(std::move(rows));
 }
 
+/// On one machine the table would repeat the metrics.
+std::string format_healthy_sites(const Report& report) {
+  const Report& sites = report["healthy_sites"];
+  if (sites.is_null() || report["remote_host_count"] == 0) {
+    return "";
+  }
+  std::vector<TableRow> rows = {
+      {"class", "metric", fmt::format("all {} sites", sites["total_count"].dump()),
+       fmt::format("{} with steal under {} cores", sites["count"].dump(), sites["max_steal_cores"].dump())}};
+  for (const auto& stream_class : sites["classes"].items()) {
+    for (const auto& metric : stream_class.value().items()) {
+      rows.push_back({escape_for_terminal(stream_class.key()), metric.key(), format_number(metric.value()["all"]),
+                      format_number(metric.value()["healthy"])});
+    }
+  }
+  return format_section(std::move(rows));
+}
+
 std::string format_faults(const Report& faults) {
   std::vector<TableRow> rows = {{"fault", "at_s", "unaffected streams", "full replication after s", "targets"}};
   for (const Report& fault : faults) {
@@ -129,8 +147,8 @@ std::string summarize_report(const Report& report) {
 
 std::string format_report(const Report& report) {
   std::string text = format_metrics(report["metrics"]) + format_faults(report["faults"]) + format_machines(report) +
-                     format_members("cores", report["cores"]) + format_members("generator", report["generator"]) +
-                     format_members("traffic", report["traffic"]);
+                     format_healthy_sites(report) + format_members("cores", report["cores"]) +
+                     format_members("generator", report["generator"]) + format_members("traffic", report["traffic"]);
   for (const auto& error : report["stream_errors"].items()) {
     text += fmt::format("stream {}: {}\n", escape_for_terminal(error.key()),
                         escape_for_terminal(error.value().get<std::string>()));

@@ -12,7 +12,8 @@ RunAnalysis::RunAnalysis(const History& history)
   std::vector<uint32_t> next_sequences(history.streams.size());
   for (const ResultRecord& result : history.results) {
     const ChunkRecord* chunk = find_chunk(result.stream_index, result.sequence);
-    if (chunk == nullptr || chunk->accepted_s == kInfinity || chunk->expected_hash != result.hash) {
+    if (chunk == nullptr || !chunk->may_have_result() ||
+        (history.has_expected_results && chunk->expected_hash != result.hash)) {
       defects.push_back({Defect::kIncorrect, &result});
     }
     if (chunk == nullptr) {
@@ -60,6 +61,12 @@ Selection Selection::exclude_warmup() const {
 Selection Selection::replace_interval(Range interval_s) const {
   Selection selection = *this;
   selection.interval_s_ = interval_s;
+  return selection;
+}
+
+Selection Selection::exclude_sites(const std::vector<bool>& is_excluded) const {
+  Selection selection = *this;
+  selection.excluded_sites_ = &is_excluded;
   return selection;
 }
 

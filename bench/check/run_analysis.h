@@ -41,6 +41,8 @@ class Selection {
   Range get_load_interval_s() const { return {interval_s_.begin, std::min(interval_s_.end, run_.scenario.duration_s)}; }
   Selection exclude_warmup() const;
   Selection replace_interval(Range interval_s) const;
+  /// `is_excluded` is indexed by site, and outlives the result. It replaces the sites of a group.
+  Selection exclude_sites(const std::vector<bool>& is_excluded) const;
 
   bool contains_stream(const StreamRecord& stream) const;
   /// For a chunk of a contained stream.

@@ -49,10 +49,12 @@ struct PrepareNodes {
   uint32_t host_index = 0;
   /// The IPv4 address of each node host; none if the only one is local.
   std::vector<std::string> hosts;
+  /// Made for this run, so that every host can issue its certificate. Empty without TLS.
+  Certificate authority;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(load_scale, host_index, hosts);
+    archive(load_scale, host_index, hosts, authority.certificate_pem, authority.private_key_pem);
   }
 };
 
@@ -107,14 +109,15 @@ struct StreamRoute {
   uint32_t stream_index = 0;
   /// The stages and the sink.
   std::vector<NodeId> nodes;
+  PendingChunks pending_chunks;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(stream_index, nodes);
+    archive(stream_index, nodes, pending_chunks);
   }
 };
 
-/// The state of a host's nodes just before a fault.
+/// The state of a host's nodes just before a fault, or at the end of a run that has not drained.
 struct NodeSurvey {
   /// With the samples of the last seconds.
   std::vector<NodeRecord> nodes;

@@ -38,6 +38,10 @@ class HostService {
     check_host_index(request.host_index, request.host_count);
     client_ = std::make_unique<TapHost>(create_workload(request.load_scale), deliveries_, request.access,
                                         request.host_index, request.host_count);
+    for (uint32_t site = request.host_index; site < workload_->get_scenario().taps.site_count;
+         site += request.host_count) {
+      history_.sites.push_back({site});
+    }
     return {};
   }
 
@@ -51,12 +55,15 @@ class HostService {
   int64_t handle(const ReadClock& /*request*/) { return std::chrono::steady_clock::now().time_since_epoch().count(); }
 
   std::monostate handle(const StartLoad& request) {
-    const RunClock clock{TimePoint(Duration(request.origin_ns))};
-    nodes_ ? nodes_->start(clock) : get_client().start(clock);
+    clock_ = {TimePoint(Duration(request.origin_ns))};
+    nodes_ ? nodes_->start(clock_) : get_client().start(clock_);
     return {};
   }
 
-  LoadProgress handle(const ReadProgress& /*request*/) { return get_client().get_progress(); }
+  LoadProgress handle(const ReadProgress& /*request*/) {
+    measure_steal();
+    return get_client().get_progress();
+  }
 
   NodeSurvey handle(const SurveyNodes& /*request*/) { return nodes_.value().survey_nodes(); }
 
@@ -89,11 +96,30 @@ class HostService {
   }
 
  private:
+  struct StealSample {
+    double time_s = 0;
+    double steal_s = 0;
+  };
+
   LoadClient& get_client() {
     if (client_ == nullptr) {
       throw Error(ExitCode::kBadInput, "the host runs no taps and no consumer");
     }
     return *client_;
+  }
+
+  /// Updates the sites' records with the mean since the warm-up, until the load ends.
+  void measure_steal() {
+    const Scenario& scenario = workload_.value().get_scenario();
+    const StealSample sample{clock_.read_time_s(), read_steal_s()};
+    if (sample.time_s <= scenario.warmup_s || !first_steal_sample_) {
+      first_steal_sample_ = sample;
+    } else if (sample.time_s <= scenario.duration_s) {
+      for (SiteRecord& site : history_.sites) {
+        site.steal_cores =
+            (sample.steal_s - first_steal_sample_->steal_s) / (sample.time_s - first_steal_sample_->time_s);
+      }
+    }
   }
 
   const Workload& create_workload(double load_scale) {
@@ -108,6 +134,8 @@ class HostService {
   std::optional<Workload> workload_;
   std::optional<NodeHost> nodes_;
   std::unique_ptr<LoadClient> client_;
+  RunClock clock_;
+  std::optional<StealSample> first_steal_sample_;
   History history_;
 };
 

@@ -8,6 +8,7 @@
 #include <xxhash.h>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "bench/hosts/disk_damage.h"
 #include "bench/hosts/interruption.h"
 #include "bench/load/run_in_parallel.h"
@@ -22,23 +23,30 @@ namespace fs = std::filesystem;
 constexpr Duration kStartTimeout = 300s;
 constexpr size_t kPrintedLogLineCount = 15;
 
+/// The roles that share hosts with `role_name` get its ports, so their faults count too.
 bool needs_emulator(const Scenario& scenario, const std::string& role_name, const RoleSpec& role) {
+  const auto uses_ports = [&](const std::string& name) {
+    return name == role_name || scenario.cluster.roles.at(name).shares_hosts_with == role_name;
+  };
   return role.port_rates_mbit_s != std::vector<double>(4) || role.port_delay_ms > 0 ||
          std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
-           return !fault.stops_process() && std::ranges::count(fault.roles, role_name) > 0;
+           return !fault.stops_process() && std::ranges::any_of(fault.roles, uses_ports);
          });
 }
 
-LocalCluster create_cluster(const fs::path& directory, const Scenario& scenario, const HostOptions& options,
-                            const PrepareNodes& request) {
+LocalCluster create_cluster(const fs::path& directory, const fs::path& port_directory, const Scenario& scenario,
+                            const HostOptions& options, const PrepareNodes& request) {
   if (std::ranges::any_of(request.hosts,
                           [](const std::string& host) { return parse_address({host}).get_family() != AF_INET; })) {
     throw Error(ExitCode::kBadInput, "a node host has no IPv4 address");
   }
   LocalClusterSpec spec = scenario.cluster;
   spec.hosts = request.hosts;
+  spec.host_index = request.host_index;
+  spec.port_directory = fs::absolute(port_directory);
   spec.secret = options.secret;
-  spec.is_tls_enabled = options.is_tls_enabled;
+  spec.authority = request.authority;
+  spec.is_tls_enabled = !request.authority.certificate_pem.empty();
   if (options.is_plaintext_allowed) {
     spec.settings.insert(spec.settings.end(), {"network.allow_plaintext=true", "admin.allow_plaintext=true"});
   }
@@ -82,7 +90,9 @@ NodeHost::NodeHost(const Workload& workload, const HostOptions& options, const P
       scenario_(workload.get_scenario()),
       is_tracing_(options.is_tracing),
       directory_(scenario_.uses_tmpfs ? options.tmpfs_directory : fs::temp_directory_path()),
-      cluster_(create_cluster(directory_.get_path() / "cluster", scenario_, options, request)),
+      port_directory_(options.tmpfs_directory),
+      cluster_(
+          create_cluster(directory_.get_path() / "cluster", port_directory_.get_path(), scenario_, options, request)),
       admin_(cluster_.get_client_config()) {
   if (request.host_index == 0) {
     cluster_.start_all(kStartTimeout, [] { return throw_if_interrupted(), false; });
@@ -114,7 +124,8 @@ NodeHost::~NodeHost() {
 ClusterAccess NodeHost::create_access() const {
   const ClientConfig& config = cluster_.get_client_config();
   ClusterAccess access{config.seeds, config.controller_urls, config.get_credential(CredentialKind::kAdmin)};
-  access.ca_file = config.ca_file;
+  access.authority_pem = config.ca_file.empty() ? "" : read_file(config.ca_file);
+  access.congestion_control = config.congestion_control;
   for (const StreamClass& stream_class : scenario_.classes) {
     access.tap_credentials.push_back(cluster_.issue_credential(CredentialKind::kTap, stream_class.tenant));
   }
@@ -290,7 +301,9 @@ std::set<std::string> NodeHost::list_peers(const Node& node, FaultAction action)
     const std::vector<std::string>& pair = fault_targets_.at(active - scenario_.faults.data());
     peers.insert(pair.begin(), pair.end());
   }
-  peers.erase(node.process.name);
+  for (const std::string& name : scenario_.cluster.list_host_nodes(node.process.name)) {
+    peers.erase(name);
+  }
   return peers;
 }
 

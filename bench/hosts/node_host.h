@@ -22,11 +22,9 @@ struct HostOptions {
   /// Receives the consumer's JSON Lines, unless it is empty.
   std::filesystem::path results_path;
   bool is_tracing = false;
-  /// Encrypts every link. All hosts must be local.
-  bool is_tls_enabled = false;
   /// Shared by the runner and its remote hosts, and the secret of their cluster; empty if all hosts are local.
   std::string secret;
-  /// The operator waives TLS for nodes that listen beyond loopback.
+  /// The operator accepts that the runner's requests, and without TLS the nodes' links, are plaintext beyond loopback.
   bool is_plaintext_allowed = false;
 
   /// Equal on hosts that run the same scenario with the same version and settings.
@@ -66,7 +64,7 @@ class NodeHost {
   void replace_disk(const Node& node, const Fault& fault, const std::shared_future<void>& disk_copy) const;
   void set_paused(Node& node, bool is_paused);
   std::vector<const Fault*> list_active_faults(const Node& node, std::initializer_list<FaultAction> actions) const;
-  /// The other targets of the faults of `action` that are in force on `node`.
+  /// The targets on other hosts of the faults of `action` that are in force on `node`.
   std::set<std::string> list_peers(const Node& node, FaultAction action) const;
   void post_fault_state(Node& node, const Fault& fault);
   void apply_cost_state(Node& node);
@@ -78,6 +76,8 @@ class NodeHost {
   const Scenario& scenario_;
   bool is_tracing_;
   ScratchDirectory directory_;
+  /// On tmpfs in any case, because a store to a mapped file can wait for a busy disk.
+  ScratchDirectory port_directory_;
   /// Guards cluster_ and errors_, which the restart threads also use.
   std::mutex mutex_;
   LocalCluster cluster_;

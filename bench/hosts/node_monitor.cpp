@@ -26,7 +26,17 @@ void append_routes(const Workload& workload, const nlohmann::json& streams, std:
   for (const nlohmann::json& stream : streams) {
     if (const auto index =
             workload.find_stream(stream.at("tenant").get<std::string>(), stream.at("name").get<std::string>())) {
-      routes.push_back({*index, stream.at("route")});
+      routes.push_back({*index, stream.at("route"), {stream.at("result_count"), stream.at("accepted_count")}});
+    }
+  }
+}
+
+void record_pending_chunks(const std::vector<NodeSurvey>& surveys, History& history) {
+  for (const NodeSurvey& survey : surveys) {
+    for (const StreamRoute& route : survey.routes) {
+      if (route.pending_chunks.begin_sequence < route.pending_chunks.end_sequence) {
+        history.pending_chunks[route.stream_index] = route.pending_chunks;
+      }
     }
   }
 }

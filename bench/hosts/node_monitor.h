@@ -17,6 +17,8 @@ inline constexpr size_t kMaxTraceEventCount = 20'000'000;
 
 /// `streams` is an ingress shard's answer to the request "streams".
 void append_routes(const Workload& workload, const nlohmann::json& streams, std::vector<StreamRoute>& routes);
+/// Fills History::pending_chunks from the surveys at the end of a run.
+void record_pending_chunks(const std::vector<NodeSurvey>& surveys, History& history);
 
 /// Samples one machine's processes each second, and notices exits that no fault caused. Thread-safe.
 class NodeMonitor {

@@ -4,9 +4,11 @@
 #include <future>
 
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "base/heap.h"
 
 namespace eagerpipe::bench {
@@ -23,15 +25,35 @@ double read_thread_cpu_s() {
 
 }  // namespace
 
+AuthorityFile::AuthorityFile(const ClusterAccess& access) {
+  if (const std::string& pem = access.authority_pem; !pem.empty()) {
+    descriptor_ = FileDescriptor(memfd_create("authority", MFD_CLOEXEC));
+    check_file_operation(write(descriptor_.get(), pem.data(), pem.size()) == std::ssize(pem), "write",
+                         "the authority's certificate");
+  }
+}
+
+std::string AuthorityFile::get_path() const {
+  return descriptor_.is_valid() ? fmt::format("/proc/self/fd/{}", descriptor_.get()) : "";
+}
+
 ClientThread::ClientThread(const ClusterAccess& access, const std::string& credential)
-    : ca_file_(access.ca_file),
+    : network_(loop_, {""}, access.congestion_control),
+      authority_file_(access),
       pool_(kPoolBytes, false),
       transport_(loop_, add_tls(network_), pool_, {}, credential),
       map_client_(loop_, transport_, map_, access.seeds,
-                  [this](const LinkError& error) { map_error_ = error.message; }) {}
+                  [this](const LinkError& error) { map_error_ = error.message; }) {
+  const std::string& name = access.congestion_control;
+  if (const std::string problem = find_congestion_control_problem(name);
+      !problem.empty() && name != kDefaultCongestionControl) {
+    throw Error(ExitCode::kUsage, fmt::format("cannot use the congestion control {}: {}", name, problem));
+  }
+}
 
 Network& ClientThread::add_tls(Network& inner) {
-  return ca_file_.empty() ? inner : tls_networks_.emplace_back(loop_, inner, TlsFiles{.authority = ca_file_});
+  const std::string path = authority_file_.get_path();
+  return path.empty() ? inner : tls_networks_.emplace_back(loop_, inner, TlsFiles{.authority = path});
 }
 
 void ClientThread::start(size_t preallocated_bytes) {

@@ -22,12 +22,26 @@ struct ClusterAccess {
   /// Indexed like Scenario::classes.
   std::vector<std::string> tap_credentials;
   /// Empty without TLS.
-  std::string ca_file;
+  std::string authority_pem;
+  std::string congestion_control = kDefaultCongestionControl;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(seeds, controller_urls, admin_credential, tap_credentials, ca_file);
+    archive(seeds, controller_urls, admin_credential, tap_credentials, authority_pem, congestion_control);
   }
+};
+
+/// A file in memory with the certificate of a cluster's authority, because the TLS libraries read only files.
+class AuthorityFile {
+ public:
+  /// Throws Error.
+  explicit AuthorityFile(const ClusterAccess& access);
+
+  /// Empty without TLS.
+  std::string get_path() const;
+
+ private:
+  FileDescriptor descriptor_;
 };
 
 /// An event loop that follows the cluster map, on a thread of its own. Its owner uses the loop directly before start
@@ -64,8 +78,8 @@ class ClientThread {
 
  private:
   EpollLoop loop_;
-  TcpNetwork network_{loop_};
-  std::string ca_file_;
+  TcpNetwork network_;
+  AuthorityFile authority_file_;
   std::list<TlsNetwork> tls_networks_;
   BufferPool pool_;
   Transport transport_;

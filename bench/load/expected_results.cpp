@@ -22,7 +22,7 @@ class StreamReplayer {
     TrafficCounters warmup_counters;
     ChunkInfo info;
     for (ChunkRecord& chunk : record.chunks) {
-      if (chunk.accepted_s == kInfinity) {
+      if (!chunk.may_have_result()) {
         break;
       }
       info.byte_count = chunk.byte_count;

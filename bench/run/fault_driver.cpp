@@ -1,6 +1,7 @@
 #include "bench/run/fault_driver.h"
 
 #include <algorithm>
+#include <set>
 
 #include <spdlog/spdlog.h>
 
@@ -118,38 +119,72 @@ bool FaultDriver::has_failed(const std::string& node_name, uint32_t fault_index,
   return false;
 }
 
-void FaultDriver::select_targets(uint32_t fault_index) {
+std::vector<const NodeRecord*> FaultDriver::list_host_nodes(const NodeRecord& node) const {
+  std::vector<const NodeRecord*> nodes;
+  for (const std::string& name : scenario_.cluster.list_host_nodes(node.name)) {
+    if (const auto other = std::ranges::find(survey_.nodes, name, &NodeRecord::name); other != survey_.nodes.end()) {
+      nodes.push_back(&*other);
+    }
+  }
+  return nodes;
+}
+
+std::vector<const NodeRecord*> FaultDriver::rank_nodes(uint32_t fault_index) const {
   const Fault& fault = scenario_.faults[fault_index];
-  refresh_survey();
-  // Nodes that do not qualify are taken only if too few do.
-  std::multimap<std::tuple<bool, bool, double>, const NodeRecord*> ranking;
   std::vector<size_t> order = Random(scenario_.seed, "targets", fault_index).draw_permutation(survey_.nodes.size());
   if (fault.selection == TargetSelection::kFirst) {
     std::ranges::sort(order);
   }
-  const bool prefers_busiest =
-      fault.selection == TargetSelection::kBusiest || fault.selection == TargetSelection::kBusiestNeverFailed;
+  const bool needs_unfailed_node = fault.selection == TargetSelection::kBusiestNeverFailed;
+  const auto is_named = [&](const NodeRecord& node) { return std::ranges::count(fault.roles, node.role) > 0; };
+  // Nodes that do not qualify are taken only if too few do. A host with several of the roles precedes one with fewer.
+  std::multimap<std::tuple<bool, bool, int, double>, const NodeRecord*> ranking;
   for (const size_t index : order) {
     const NodeRecord& node = survey_.nodes[index];
-    ranking.insert(
-        {{has_failed(node.name, fault_index, true),
-          fault.selection == TargetSelection::kBusiestNeverFailed && has_failed(node.name, fault_index, false),
-          prefers_busiest || (fault.selection == TargetSelection::kFirst && node.role == kControllerRole)
-              ? -measure_busyness(node)
-              : 0},
-         &node});
+    if (!is_named(node)) {
+      continue;
+    }
+    const bool prefers_busiest = fault.selection == TargetSelection::kBusiest || needs_unfailed_node ||
+                                 (fault.selection == TargetSelection::kFirst && node.role == kControllerRole);
+    decltype(ranking)::key_type rank;
+    auto& [is_down, has_failed_before, negative_role_count, negative_busyness] = rank;
+    for (const NodeRecord* other : list_host_nodes(node)) {
+      if (is_named(*other) || fault.hits_whole_host()) {
+        is_down |= has_failed(other->name, fault_index, true);
+        has_failed_before |= needs_unfailed_node && has_failed(other->name, fault_index, false);
+      }
+      negative_role_count -= is_named(*other) ? 1 : 0;
+      negative_busyness -= prefers_busiest ? measure_busyness(*other) : 0;
+    }
+    ranking.emplace(rank, &node);
   }
+  std::vector<const NodeRecord*> nodes;
+  std::ranges::transform(ranking, std::back_inserter(nodes), [](const auto& entry) { return entry.second; });
+  return nodes;
+}
+
+void FaultDriver::select_targets(uint32_t fault_index) {
+  const Fault& fault = scenario_.faults[fault_index];
+  refresh_survey();
   std::map<std::string, size_t> missing_counts;
   for (const std::string& role : fault.roles) {
     missing_counts[role] += fault.nodes_per_role;
   }
-  for (const auto& [rank, node] : ranking) {
-    if (size_t& missing_count = missing_counts[node->role]; missing_count > 0) {
-      --missing_count;
-      records_[fault_index].target_nodes.push_back(node->name);
+  std::set<std::string> targets;
+  for (const NodeRecord* node : rank_nodes(fault_index)) {
+    if (missing_counts[node->role] == 0 || targets.contains(node->name)) {
+      continue;
+    }
+    for (const NodeRecord* other : list_host_nodes(*node)) {
+      // The two ends of a pair are different hosts, so each stands for one role.
+      const bool is_counted = other == node || (!fault.is_pair_action() && missing_counts[other->role] > 0);
+      missing_counts[other->role] -= is_counted ? 1 : 0;
+      if (is_counted || fault.hits_whole_host()) {
+        targets.insert(other->name);
+      }
     }
   }
-  std::ranges::sort(records_[fault_index].target_nodes);
+  records_[fault_index].target_nodes.assign(targets.begin(), targets.end());
 }
 
 void FaultDriver::find_unaffected_streams(uint32_t fault_index) {

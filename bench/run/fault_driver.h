@@ -34,6 +34,10 @@ class FaultDriver {
  private:
   void schedule_fault(uint32_t fault_index);
   void refresh_survey();
+  /// The surveyed nodes on the host of `node`, including itself.
+  std::vector<const NodeRecord*> list_host_nodes(const NodeRecord& node) const;
+  /// The surveyed nodes of the fault's roles, the most suitable target first.
+  std::vector<const NodeRecord*> rank_nodes(uint32_t fault_index) const;
   void select_targets(uint32_t fault_index);
   bool has_failed(const std::string& node_name, uint32_t fault_index, bool counts_only_outages) const;
   void find_unaffected_streams(uint32_t fault_index);

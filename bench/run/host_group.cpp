@@ -68,6 +68,7 @@ void merge_history(History& history, History& part) {
   append_all(history.streams, part.streams);
   append_all(history.results, part.results);
   append_all(history.nodes, part.nodes);
+  append_all(history.sites, part.sites);
   append_all(history.errors, part.errors);
   history.generator_cpu_s += part.generator_cpu_s;
   history.traffic += part.traffic;

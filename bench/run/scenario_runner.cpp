@@ -63,7 +63,7 @@ class ScenarioRun {
         scenario_(workload_.get_scenario()),
         deliveries_(workload_.get_streams().size()),
         history_{scenario_.text, options.load_scale, options.host.settings, workload_.get_offered_mbit_s(),
-                 options.host.is_tls_enabled} {}
+                 options.is_tls_enabled} {}
 
   History execute() {
     MapObserver map(prepare_hosts());
@@ -82,6 +82,10 @@ class ScenarioRun {
 
     history_.end_s = clock.read_time_s();
     history_.faults = faults.get_records();
+    history_.has_expected_results = is_complete;
+    if (!is_complete || history_.drain_timeout_s != kInfinity) {
+      record_pending_chunks(nodes.survey_nodes(), history_);
+    }
     map.stop(history_);
     for (HostGroup* group : groups) {
       group->call_all(StopLoad{});
@@ -122,19 +126,22 @@ class ScenarioRun {
     if (hosts.size() > 1) {
       history_.machines = node_hosts_.call_each([&](uint32_t index) { return ProbeMachine{index, hosts}; });
     }
+    const Certificate authority =
+        options_.is_tls_enabled ? create_certificate_authority("eagerpipe-bench") : Certificate();
     const TimePoint start_time = std::chrono::steady_clock::now();
-    ClusterAccess access =
-        node_hosts_.call_each([&](uint32_t index) {
-                     return PrepareNodes{options_.load_scale, index, hosts};
-                   })
-            .front();
+    ClusterAccess access = node_hosts_
+                               .call_each([&](uint32_t index) {
+                                 return PrepareNodes{options_.load_scale, index, hosts, authority};
+                               })
+                               .front();
     history_.startup_s = to_seconds(std::chrono::steady_clock::now() - start_time);
     tap_hosts_.call_each([&](uint32_t index) {
       return PrepareTaps{options_.load_scale, index, static_cast<uint32_t>(tap_hosts_.get_host_count()), access};
     });
+    const AuthorityFile authority_file(access);
     const AdminClient admin({.controller_urls = access.controller_urls,
                              .credentials = {{CredentialKind::kAdmin, access.admin_credential}},
-                             .ca_file = access.ca_file});
+                             .ca_file = authority_file.get_path()});
     const uint64_t consumer_id = admin.create_consumer("bench", "").id;
     consumer_hosts_.call_each([&](uint32_t index) {
       return PrepareConsumer{

@@ -12,6 +12,8 @@ struct RunOptions {
   std::vector<Address> tap_hosts;
   std::vector<Address> consumer_hosts;
   double load_scale = 1;
+  /// Encrypts every link of the cluster and its clients.
+  bool is_tls_enabled = false;
   /// Ends the run, as invalid, as soon as it has clearly missed a criterion.
   bool ends_early = false;
 };

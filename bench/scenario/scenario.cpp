@@ -44,6 +44,7 @@ RoleSpec parse_role(ObjectReader reader, size_t default_port_count) {
   role.transfer_buffer_limit_bytes =
       reader.find_integer("transfer_buffer_limit_bytes", 1).value_or(role.transfer_buffer_limit_bytes);
   role.log_limit_bytes = reader.find_integer("log_limit_bytes", 1).value_or(role.log_limit_bytes);
+  role.shares_hosts_with = reader.find_string("shares_hosts_with");
   reader.finish();
   return role;
 }
@@ -56,6 +57,15 @@ void parse_nodes(ObjectReader reader, Scenario& scenario) {
   scenario.cluster.roles[std::string(kControllerRole)] =
       coordinator ? parse_role(*coordinator, 1) : RoleSpec{.port_rates_mbit_s = {0}};
   reader.finish();
+  try {
+    scenario.cluster.check_shared_hosts();
+  } catch (const Error& error) {
+    throw Error(ExitCode::kUsage, error.what());
+  }
+  // A role that shares hosts gets their ports.
+  for (auto& [name, role] : scenario.cluster.roles) {
+    role = scenario.cluster.get_role(name);
+  }
 }
 
 MachineLimits parse_machine_limits(ObjectReader reader) {
@@ -240,6 +250,9 @@ void apply_topology(const json& topology, json& nodes) {
       }
       if (const auto count = entry->find_integer("worker_count", 1, kMaxShardsPerNode)) {
         nodes[role]["worker_count"] = *count;
+      }
+      if (const auto owner = entry->find_string("shares_hosts_with")) {
+        nodes[role]["shares_hosts_with"] = *owner;
       }
       entry->finish();
     }

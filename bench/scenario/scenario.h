@@ -117,6 +117,12 @@ struct Fault {
   bool is_node_action() const { return action <= FaultAction::kResetSinkConnections; }
   bool is_tap_action() const { return !is_node_action() && action != FaultAction::kPauseSinkReader; }
   bool stops_process() const { return action <= FaultAction::kPauseNode; }
+  bool is_pair_action() const { return action == FaultAction::kPartitionPair || action == FaultAction::kSlowPair; }
+  /// A fault of the machine or of its network hits every node that shares it.
+  bool hits_whole_host() const {
+    return action == FaultAction::kCrashNode || action == FaultAction::kLoseMachine ||
+           (action >= FaultAction::kSetPortRate && action <= FaultAction::kSlowPair);
+  }
 };
 
 std::string_view get_action_name(FaultAction action);

@@ -68,6 +68,9 @@ class SimulatedFabric::Connection : public std::enable_shared_from_this<Connecti
   void transmit(size_t side, bool has_waited = false);
   void deliver(size_t side);
   void reset();
+  bool uses_ports() const {
+    return ends[1].attachment.host == nullptr || !ends[0].attachment.is_beside(ends[1].attachment);
+  }
   bool is_finished() const {
     return ends[0].socket == nullptr && ends[1].socket == nullptr && pending_event_count_ == 0;
   }
@@ -136,6 +139,8 @@ class SimulatedFabric::SimulatedSocket final : public BufferedSocket {
     connection_->transmit(side_);
     return size;
   }
+
+  bool uses_port() const override { return connection_->uses_ports(); }
 
   std::string describe_peer() const override {
     return remote_.attachment.host == nullptr ? "an unknown host" : remote_.attachment.host->name;
@@ -257,8 +262,9 @@ void SimulatedFabric::Connection::transmit(size_t side, bool has_waited) {
     schedule_transmit(side);
     return;
   }
-  SimulatedHost::Port& source = end.attachment.get_port();
-  SimulatedHost::Port& destination = ends[1 - side].attachment.get_port();
+  SimulatedHost::Port memory{{.rate_mbit_s = 0, .delay = {}}};
+  SimulatedHost::Port& source = uses_ports() ? end.attachment.get_port() : memory;
+  SimulatedHost::Port& destination = uses_ports() ? ends[1 - side].attachment.get_port() : memory;
   const size_t size = std::min(end.get_end_position() - end.transmitted_position, fabric_.options_.max_segment_bytes);
   source.transmit_end_time = std::max(source.transmit_end_time, now) + get_serialization_time(source, size);
   destination.receive_end_time =
@@ -268,7 +274,8 @@ void SimulatedFabric::Connection::transmit(size_t side, bool has_waited) {
   end.transmitted_position += size;
 
   end.segment_end_time = std::max(source.transmit_end_time, destination.receive_end_time);
-  if (const auto pair = fabric_.slow_pairs_.find({end.attachment.host, ends[1 - side].attachment.host});
+  if (const auto pair =
+          fabric_.slow_pairs_.find({end.attachment.host->machine, ends[1 - side].attachment.host->machine});
       pair != fabric_.slow_pairs_.end()) {
     TimePoint& pair_end_time = pair->second.transmit_end_time;
     pair_end_time = std::max(pair_end_time, now) + get_serialization_time(pair->second, size);
@@ -346,19 +353,20 @@ Endpoint SimulatedHost::get_endpoint(uint16_t tcp_port) const {
 }
 
 void SimulatedFabric::set_port(const std::string& host_name, size_t port_index, const SimulatedPort& settings) {
-  hosts_.at(host_name).ports.at(port_index).settings = settings;
+  hosts_.at(host_name).machine->ports.at(port_index).settings = settings;
   resume_connections();
 }
 
 void SimulatedFabric::set_pair_rate(const std::string& first_name, const std::string& second_name, double rate_mbit_s) {
-  const SimulatedHost* first = &get_host(first_name);
-  const SimulatedHost* second = &get_host(second_name);
+  const SimulatedHost* first = get_host(first_name).machine;
+  const SimulatedHost* second = get_host(second_name).machine;
   slow_pairs_[{first, second}].settings.rate_mbit_s = slow_pairs_[{second, first}].settings.rate_mbit_s = rate_mbit_s;
 }
 
 void SimulatedFabric::set_blocked(const std::string& source_name, const std::string& destination_name,
                                   bool is_blocked) {
-  const std::pair pair(&get_host(source_name), &get_host(destination_name));
+  const std::pair<const SimulatedHost*, const SimulatedHost*> pair(get_host(source_name).machine,
+                                                                   get_host(destination_name).machine);
   if (is_blocked) {
     blocked_pairs_.insert(pair);
   } else {
@@ -403,6 +411,7 @@ void SimulatedFabric::heal() {
 SimulatedHost& SimulatedFabric::add_host(const std::string& name, size_t port_count, const SimulatedPort& port) {
   const auto [entry, is_new] = hosts_.try_emplace(name, SimulatedHost{name, {port_count, {port}}});
   SimulatedHost& host = entry->second;
+  host.machine = is_new ? &host : host.machine;
   for (size_t index = 0; const Address& address : host.get_endpoint(0)) {
     ports_by_host_name_[address.host] = {nullptr, &host, index++};
   }
@@ -467,8 +476,9 @@ void SimulatedFabric::close_sockets(const EventLoop& loop) {
 
 bool SimulatedFabric::is_reachable(const Attachment& source, const Attachment& destination) const {
   return destination.host != nullptr && source.host->is_powered && destination.host->is_powered &&
-         !source.get_port().settings.drops_transmit && !destination.get_port().settings.drops_receive &&
-         !blocked_pairs_.contains({source.host, destination.host});
+         (source.is_beside(destination) ||
+          (!source.get_port().settings.drops_transmit && !destination.get_port().settings.drops_receive &&
+           !blocked_pairs_.contains({source.host->machine, destination.host->machine})));
 }
 
 size_t SimulatedFabric::shorten_transfer(size_t size) {

@@ -68,6 +68,8 @@ struct SimulatedHost {
   std::vector<Port> ports;
   bool is_powered = true;
   SimulatedCpu cpu;
+  /// The host whose ports, pair rates and partitions apply: this one, unless share_machine has named another.
+  SimulatedHost* machine = nullptr;
 
   /// Port i has the host name "NAME.i".
   Endpoint get_endpoint(uint16_t tcp_port) const;
@@ -82,7 +84,8 @@ class SimulatedFabric {
     SimulatedHost* host = nullptr;
     size_t port_index = 0;
 
-    SimulatedHost::Port& get_port() const { return host->ports.at(port_index); }
+    SimulatedHost::Port& get_port() const { return host->machine->ports.at(port_index); }
+    bool is_beside(const Attachment& other) const { return host != other.host && host->machine == other.host->machine; }
   };
 
   SimulatedFabric(Simulation& simulation, const SimulatedNetworkOptions& options)
@@ -90,6 +93,11 @@ class SimulatedFabric {
 
   const SimulatedNetworkOptions& get_options() const { return options_; }
   const SimulatedHost& get_host(const std::string& name) const { return hosts_.at(name); }
+  /// Puts a host on the machine of another, which has as many ports. They then share those and all network faults, and
+  /// the connections between them use no port. Each keeps its addresses, its power and its CPU.
+  void share_machine(const std::string& guest_name, const std::string& owner_name) {
+    hosts_.at(guest_name).machine = hosts_.at(owner_name).machine;
+  }
   void set_port(const std::string& host_name, size_t port_index, const SimulatedPort& settings);
   void set_cpu(const std::string& host_name, const SimulatedCpu& cpu) { hosts_.at(host_name).cpu = cpu; }
   /// Limits each direction between two hosts, across all their ports. A `rate_mbit_s` of 0 removes the limit.

@@ -31,7 +31,7 @@ void apply_port_fault(SimulatedFabric& fabric, const std::string& host_name, con
     if (fault.port_index.value_or(index) != index) {
       continue;
     }
-    SimulatedPort port = fabric.get_host(host_name).ports.at(index).settings;
+    SimulatedPort port = fabric.get_host(host_name).machine->ports.at(index).settings;
     if (fault.action == FaultAction::kSetPortRate) {
       port.rate_mbit_s = role.port_rates_mbit_s[index] * (is_active ? fault.factor : 1);
     } else {
@@ -106,6 +106,9 @@ ScenarioCluster::ScenarioCluster(Simulation& simulation, const bench::Workload& 
       start_node(name, index);
     }
   }
+  for (const SimulatedNode& node : nodes_) {
+    simulation.get_fabric().share_machine(node.get_name(), get_machine_name(node.get_name()));
+  }
   wait_until_ready();
   clock_.origin = simulation.get_time();
   map_recorder_ = {};
@@ -117,6 +120,7 @@ void ScenarioCluster::start_node(const std::string& role_name, size_t index) {
   const RoleSpec& controllers = scenario_.cluster.roles.at(std::string(kControllerRole));
   NodeConfig config = create_node_config(role_name, index, role.port_rates_mbit_s.size(), controllers.node_count,
                                          controllers.port_rates_mbit_s.size());
+  config.host = scenario_.cluster.get_host_label(config.name);
   config.sink = {};
   config.shard_count = role.shard_count;
   config.transfer_buffer_limit_bytes = role.transfer_buffer_limit_bytes;
@@ -141,6 +145,10 @@ void ScenarioCluster::start_node(const std::string& role_name, size_t index) {
   limit_pair_rates(records_.back().name);
 }
 
+std::string ScenarioCluster::get_machine_name(const std::string& node_name) const {
+  return scenario_.cluster.list_host_nodes(node_name).front();
+}
+
 double ScenarioCluster::draw_pair_rate_mbit_s(const std::string& first_name, const std::string& second_name) const {
   const std::string purpose =
       fmt::format("pair {} {}", std::min(first_name, second_name), std::max(first_name, second_name));
@@ -149,7 +157,8 @@ double ScenarioCluster::draw_pair_rate_mbit_s(const std::string& first_name, con
 
 void ScenarioCluster::limit_pair_rates(const std::string& host_name) {
   for (const bench::NodeRecord& node : records_) {
-    if (node.name != host_name && scenario_.machine_limits.pair_rate_mbit_s.end > 0) {
+    if (scenario_.machine_limits.pair_rate_mbit_s.end > 0 && node.name != host_name &&
+        node.name == get_machine_name(node.name)) {
       simulation_.get_fabric().set_pair_rate(host_name, node.name, draw_pair_rate_mbit_s(host_name, node.name));
     }
   }
@@ -230,15 +239,15 @@ void ScenarioCluster::apply_fault(const bench::ApplyFault& request) {
   const bench::Fault& fault = scenario_.faults[request.fault_index];
   const bool is_beginning = request.step == bench::ApplyFault::Step::kBegin;
   SimulatedFabric& fabric = simulation_.get_fabric();
-  if (fault.action == FaultAction::kPartitionPair) {
-    fabric.set_partitioned(request.target_nodes.at(0), request.target_nodes.at(1), is_beginning);
-    return;
-  }
-  if (fault.action == FaultAction::kSlowPair) {
-    const std::string& first_name = request.target_nodes.at(0);
-    const std::string& second_name = request.target_nodes.at(1);
-    fabric.set_pair_rate(first_name, second_name,
-                         is_beginning ? fault.pair_rate_mbit_s : draw_pair_rate_mbit_s(first_name, second_name));
+  if (fault.is_pair_action()) {
+    std::vector<std::string> machines = request.target_nodes;
+    std::erase_if(machines, [this](const std::string& name) { return name != get_machine_name(name); });
+    if (fault.action == FaultAction::kPartitionPair) {
+      fabric.set_partitioned(machines.at(0), machines.at(1), is_beginning);
+    } else {
+      fabric.set_pair_rate(machines.at(0), machines.at(1),
+                           is_beginning ? fault.pair_rate_mbit_s : draw_pair_rate_mbit_s(machines[0], machines[1]));
+    }
     return;
   }
   for (const std::string& name : request.target_nodes) {

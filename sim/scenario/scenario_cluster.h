@@ -36,6 +36,8 @@ class ScenarioCluster final : public bench::FaultTarget {
   };
 
   void start_node(const std::string& role_name, size_t index);
+  /// The node whose name the fabric uses for the machine of `node_name`.
+  std::string get_machine_name(const std::string& node_name) const;
   /// The same for both orders of the names, and in every call. 0 is unlimited.
   double draw_pair_rate_mbit_s(const std::string& first_name, const std::string& second_name) const;
   /// Between a new host and each node.

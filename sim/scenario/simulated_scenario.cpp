@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/hosts/node_monitor.h"
 #include "bench/load/expected_results.h"
 #include "bench/load/result_reader.h"
 #include "bench/load/stream_sender.h"
@@ -100,7 +101,11 @@ class ScenarioRun final : private ConsumerHandler {
       const double end_s = std::min({cluster_.read_time_s() + kStepS, sample_s, faults.get_next_step_s()});
       simulation_.run_for(cluster_.get_clock().to_time_point(end_s) - simulation_.get_time());
     }
-    cluster_.sample_nodes();
+    if (drain.get_timeout_s() == bench::kInfinity) {
+      cluster_.sample_nodes();
+    } else {
+      bench::record_pending_chunks(cluster_.survey_nodes(), history_);
+    }
     cluster_.add_records(history_);
     history_.end_s = cluster_.read_time_s();
     history_.drain_timeout_s = drain.get_timeout_s();

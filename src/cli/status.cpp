@@ -21,7 +21,8 @@ std::string get_health_name(ExitCode status) {
 }
 
 TableRow describe_node(const json& node, const json* status) {
-  TableRow row = {node["name"], node["state"]};
+  const std::string host = node.value("host", "");
+  TableRow row = {node["name"], host.empty() ? "-" : escape_for_terminal(host), node["state"]};
   if (status == nullptr) {
     return row;
   }
@@ -44,7 +45,8 @@ TableRow describe_node(const json& node, const json* status) {
 }
 
 void print_table(const ClusterSnapshot& snapshot, const ClusterHealth& health) {
-  std::vector<TableRow> rows = {{"NODE", "STATE", "STREAMS", "PRIMARY/ALL", "LOG", "PEAK BUFFERS", "BYTES PER PORT"}};
+  std::vector<TableRow> rows = {
+      {"NODE", "HOST", "STATE", "STREAMS", "PRIMARY/ALL", "LOG", "PEAK BUFFERS", "BYTES PER PORT"}};
   json roles = snapshot.summary["roles"];
   roles.insert(roles.begin(), kControllerRole);
   for (const json& role : roles) {

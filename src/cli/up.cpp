@@ -23,6 +23,20 @@ struct UpOptions {
   bool is_detached = false;
 };
 
+/// The first stage runs on the ingress hosts, unless the configuration gives it other hosts or ports.
+void share_ingress_hosts(LocalClusterSpec& spec) {
+  const std::string& name = spec.pipeline.stages.front().role;
+  RoleSpec role = spec.get_role(name);
+  const RoleSpec ingress = spec.get_role(std::string(kIngressRole));
+  const bool has_shared_hosts =
+      std::ranges::any_of(spec.roles, [](const auto& entry) { return entry.second.shares_hosts_with.has_value(); });
+  if (!has_shared_hosts && role.port_rates_mbit_s == ingress.port_rates_mbit_s &&
+      role.port_delay_ms == ingress.port_delay_ms) {
+    role.shares_hosts_with = kIngressRole;
+    spec.roles[name] = std::move(role);
+  }
+}
+
 LocalClusterSpec make_spec(const UpOptions& options) {
   LocalClusterSpec spec =
       options.config_path.empty() ? LocalClusterSpec{} : read_local_cluster_spec(options.config_path);
@@ -36,6 +50,7 @@ LocalClusterSpec make_spec(const UpOptions& options) {
       spec.roles[name] = std::move(role);
     }
   }
+  share_ingress_hosts(spec);
   return spec;
 }
 

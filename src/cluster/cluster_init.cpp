@@ -13,7 +13,6 @@
 #include "pipeline/stage_registry.h"
 #include "routing/consumer_access.h"
 #include "routing/map_transfer.h"
-#include "runtime/certificates.h"
 
 namespace eagerpipe {
 namespace {
@@ -67,7 +66,9 @@ void init_cluster(const std::filesystem::path& directory, const ClusterInitOptio
       authority.sign({CredentialKind::kConsumer, std::string(kAdministratorReaderId), client.tenant});
   client.credentials[CredentialKind::kAdmin] = authority.issue(CredentialKind::kAdmin, "");
   if (options.is_tls_enabled) {
-    const Certificate certificate = create_certificate_authority(fmt::format("eagerpipe {:016x}", identity.id));
+    const Certificate certificate = options.authority.certificate_pem.empty()
+                                        ? create_certificate_authority(fmt::format("eagerpipe {:016x}", identity.id))
+                                        : options.authority;
     create_durable_directory((directory / kAuthorityFile).parent_path());
     write_private_file(directory / kAuthorityFile, certificate.certificate_pem);
     write_private_file(directory / kAuthorityKeyFile, certificate.private_key_pem);

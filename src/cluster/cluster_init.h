@@ -6,6 +6,7 @@
 
 #include "access/client_config.h"
 #include "protocol/pipeline_spec.h"
+#include "runtime/certificates.h"
 
 namespace eagerpipe {
 
@@ -27,6 +28,8 @@ struct ClusterInitOptions {
   ClientConfig client;
   /// Random if empty. It also determines the cluster's identifier.
   std::string secret;
+  /// A new one if it is empty.
+  Certificate authority;
 };
 
 /// Creates a cluster's identifier, secret, first map, credentials and certificate authority in `directory`. Throws

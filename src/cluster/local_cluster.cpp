@@ -165,7 +165,7 @@ bool LocalCluster::is_running(const std::string& name) const {
 }
 
 bool LocalCluster::is_on_this_host(const LocalProcess& process) const {
-  return options_.host.empty() || process.admin_url.starts_with(fmt::format("http://{}:", options_.host));
+  return options_.host.empty() || process.admin_url.find(fmt::format("//{}:", options_.host)) != std::string::npos;
 }
 
 void LocalCluster::launch(LocalProcess& process, const std::string& cluster_token) {

@@ -1,5 +1,8 @@
 #include "cluster/local_cluster_spec.h"
 
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
 #include "cluster/cluster_init.h"
 #include "node/node_config.h"
 #include "pipeline/pipeline_config.h"
@@ -20,6 +23,12 @@ void read_role(ConfigReader& reader, const std::string& prefix, RoleSpec& role) 
   reader.visit(prefix + "log_limit_bytes", role.log_limit_bytes, LogSettings::kMinShardLimitBytes, UINT64_MAX);
 }
 
+const RoleSpec& get_declared_role(const LocalClusterSpec& spec, const std::string& name) {
+  static const RoleSpec kControllers;
+  const auto role = spec.roles.find(name);
+  return role != spec.roles.end() ? role->second : (name == kControllerRole ? kControllers : spec.default_role);
+}
+
 }  // namespace
 
 std::vector<std::string> LocalClusterSpec::list_roles() const {
@@ -32,8 +41,56 @@ std::vector<std::string> LocalClusterSpec::list_roles() const {
 }
 
 RoleSpec LocalClusterSpec::get_role(const std::string& name) const {
-  const auto role = roles.find(name);
-  return role != roles.end() ? role->second : (name == kControllerRole ? RoleSpec{} : default_role);
+  RoleSpec role = get_declared_role(*this, name);
+  if (const std::string owner_name = role.shares_hosts_with.value_or(""); !owner_name.empty()) {
+    const RoleSpec& owner = get_declared_role(*this, owner_name);
+    role.port_rates_mbit_s = owner.port_rates_mbit_s;
+    role.port_delay_ms = owner.port_delay_ms;
+  }
+  return role;
+}
+
+std::vector<std::string> LocalClusterSpec::list_host_nodes(const std::string& name) const {
+  const size_t separator_index = name.rfind('-');
+  const std::string role_name = name.substr(0, separator_index);
+  size_t index = 0;
+  if (!absl::SimpleAtoi(name.substr(separator_index + 1), &index)) {
+    return {name};
+  }
+  std::string owner_name = get_declared_role(*this, role_name).shares_hosts_with.value_or("");
+  if (owner_name.empty()) {
+    owner_name = role_name;
+  } else if (index >= get_declared_role(*this, owner_name).node_count) {
+    return {name};
+  }
+  std::vector<std::string> names = {format_node_name(owner_name, index)};
+  for (const auto& [other_name, other] : roles) {
+    if (other.shares_hosts_with == owner_name && index < other.node_count) {
+      names.push_back(format_node_name(other_name, index));
+    }
+  }
+  return names;
+}
+
+std::string LocalClusterSpec::get_host_label(const std::string& name) const {
+  const std::vector<std::string> names = list_host_nodes(name);
+  return names.size() > 1 ? "host-" + names.front() : "";
+}
+
+void LocalClusterSpec::check_shared_hosts() const {
+  std::vector<std::string> owner_names = list_roles();
+  std::erase_if(owner_names, [this](const std::string& name) {
+    return name == kControllerRole || !get_declared_role(*this, name).shares_hosts_with.value_or("").empty();
+  });
+  for (const auto& [name, role] : roles) {
+    const std::string owner_name = role.shares_hosts_with.value_or("");
+    if (!owner_name.empty() && (name == kControllerRole || std::ranges::count(owner_names, owner_name) == 0)) {
+      throw Error(ExitCode::kBadConfiguration,
+                  fmt::format("nodes.{}.shares_hosts_with = {:?} is invalid; expected, in a role of the data path, "
+                              "another such role that has its own hosts: {}",
+                              name, owner_name, fmt::join(owner_names, ", ")));
+    }
+  }
 }
 
 LocalClusterSpec read_local_cluster_spec(const std::filesystem::path& path) {
@@ -49,6 +106,9 @@ LocalClusterSpec read_local_cluster_spec(const std::filesystem::path& path) {
     if (reader.get_document().at_path(key).is_table()) {
       RoleSpec role = spec.get_role(name);
       read_role(reader, key + ".", role);
+      if (reader.get_document().at_path(key + ".shares_hosts_with")) {
+        reader.visit(key + ".shares_hosts_with", role.shares_hosts_with.emplace());
+      }
       spec.roles[name] = std::move(role);
     }
   }

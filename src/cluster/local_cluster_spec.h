@@ -2,10 +2,12 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "protocol/pipeline_spec.h"
+#include "runtime/certificates.h"
 
 namespace eagerpipe {
 
@@ -23,7 +25,14 @@ struct RoleSpec {
   uint64_t log_limit_bytes = 1U << 30;
   /// KEY=VALUE node settings, applied after those of the cluster.
   std::vector<std::string> settings;
+  /// Node i runs on the host of that role's node i, if there is one. All nodes then have that role's ports. Empty says
+  /// that the role has its own hosts, also where `up` would share them.
+  std::optional<std::string> shares_hosts_with;
 };
+
+inline std::string format_node_name(std::string_view role, size_t index) {
+  return std::string(role) + '-' + std::to_string(index);
+}
 
 /// A cluster on one machine.
 struct LocalClusterSpec {
@@ -37,15 +46,28 @@ struct LocalClusterSpec {
   std::vector<std::string> settings;
   /// Encrypts links and the admin API, although they use loopback.
   bool is_tls_enabled = false;
-  /// For a benchmark on several machines, without TLS: their IP addresses, over which the nodes are dealt in turn. With
-  /// equal specs and the same `secret`, each machine creates the files of the same cluster.
+  /// Gets the `emulator.port_file` of each shared host. If it is empty, they are beside the nodes' configuration files.
+  std::filesystem::path port_directory;
+  /// For a benchmark on several machines: their IP addresses, over which the nodes' hosts are dealt in turn. With equal
+  /// specs, `secret` and `authority`, each machine creates the files of the same cluster.
   std::vector<std::string> hosts;
-  /// Random if empty.
+  /// The element of `hosts` that is this machine.
+  size_t host_index = 0;
+  /// These two are random if they are empty.
   std::string secret;
+  Certificate authority;
 
   /// The controller, then the data path in order.
   std::vector<std::string> list_roles() const;
   RoleSpec get_role(const std::string& name) const;
+  /// The names of all nodes on the host of the node `name`. The first is the one whose role the others name in
+  /// `shares_hosts_with`.
+  std::vector<std::string> list_host_nodes(const std::string& name) const;
+  /// The `node.host` of the node `name`; empty if it has its host to itself.
+  std::string get_host_label(const std::string& name) const;
+  /// Throws Error (kBadConfiguration) unless each `shares_hosts_with` joins two roles of the data path, and names one
+  /// with its own hosts.
+  void check_shared_hosts() const;
 };
 
 /// Reads the file of `up --config`. Throws Error (kBadConfiguration).

@@ -76,7 +76,8 @@ class LayoutBuilder {
     init_ = {.pipeline = spec_.pipeline,
              .partition_count = spec_.partition_count,
              .is_tls_enabled = spec_.is_tls_enabled,
-             .secret = spec_.secret};
+             .secret = spec_.secret,
+             .authority = spec_.authority};
     for (size_t index = 0; index < spec_.get_role(std::string(kControllerRole)).node_count; ++index) {
       AddressAllocator& addresses = allocators_[index % allocators_.size()];
       LocalProcess& member = add_process(std::string(kEtcdRole), index, addresses.allocate());
@@ -92,7 +93,7 @@ class LayoutBuilder {
     init_cluster(directory_, init_);
     if (spec_.is_tls_enabled) {
       // etcd also checks a peer's source address.
-      issue_certificate(directory_, "node", {allocators_.front().get_host(), "127.0.0.1"});
+      issue_certificate(directory_, "node", {allocators_.at(spec_.host_index).get_host(), "127.0.0.1"});
     }
     write_node_configs();
     return processes_;
@@ -100,7 +101,7 @@ class LayoutBuilder {
 
  private:
   LocalProcess& add_process(const std::string& role, size_t index, const Address& admin_address) {
-    const std::string name = fmt::format("{}-{}", role, index);
+    const std::string name = format_node_name(role, index);
     return processes_.emplace_back(LocalProcess{.name = name,
                                                 .role = role,
                                                 .data_directory = get_data_path(directory_, name),
@@ -111,7 +112,10 @@ class LayoutBuilder {
     std::vector<double> rates = role_spec.port_rates_mbit_s;
     Endpoint endpoint(rates.empty() ? (role == kControllerRole ? 1 : kDefaultPortCount) : rates.size());
     // The controllers come first, so each is beside its etcd member.
-    AddressAllocator& addresses = allocators_[documents_.size() % allocators_.size()];
+    const std::string name = format_node_name(role, index);
+    const size_t host_number =
+        host_numbers_.try_emplace(spec_.list_host_nodes(name).front(), host_numbers_.size()).first->second;
+    AddressAllocator& addresses = allocators_[host_number % allocators_.size()];
     std::ranges::generate(endpoint, [&] { return addresses.allocate(role_spec.shard_count); });
     const Address admin_address = addresses.allocate();
     const LocalProcess& process = add_process(role, index, admin_address);
@@ -128,6 +132,12 @@ class LayoutBuilder {
       rates.resize(endpoint.size());
       document.insert("emulator", toml::table{{"port_rates_mbit_s", to_toml_array(rates)},
                                               {"port_delay_ms", role_spec.port_delay_ms}});
+    }
+    if (const std::string label = spec_.get_host_label(name); !label.empty()) {
+      document["node"].as_table()->insert("host", label);
+      if (toml::table* emulator = document["emulator"].as_table()) {
+        emulator->insert("port_file", (spec_.port_directory / (label + ".ports")).string());
+      }
     }
     if (spec_.is_tls_enabled) {
       document.insert("tls", toml::table{{"ca_file", to_relative_path(kAuthorityFile)},
@@ -149,6 +159,10 @@ class LayoutBuilder {
       for (const std::string& assignment : *settings) {
         apply_assignment(document, assignment);
       }
+    }
+    if (role == kIngressRole) {
+      init_.client.congestion_control =
+          document.at_path("network.congestion_control").value_or(kDefaultCongestionControl);
     }
   }
 
@@ -179,6 +193,8 @@ class LayoutBuilder {
   const std::filesystem::path& directory_;
   const LocalClusterSpec& spec_;
   std::vector<AddressAllocator> allocators_;
+  /// By the first of each host's nodes, in the order in which they were added.
+  std::map<std::string, size_t> host_numbers_;
   ClusterInitOptions init_;
   std::vector<std::string> etcd_urls_;
   std::vector<LocalProcess> processes_;
@@ -192,6 +208,7 @@ void check_roles(const LocalClusterSpec& spec) {
       throw Error(ExitCode::kBadConfiguration, fmt::format("role {} is not one of {}", name, fmt::join(roles, ", ")));
     }
   }
+  spec.check_shared_hosts();
   for (const std::string& name : roles) {
     const size_t min_count = name == kIngressRole || name == kSinkRole ? 2 : 1;
     if (const size_t count = spec.get_role(name).node_count; count < min_count) {

@@ -155,6 +155,49 @@ TEST_F(CheckerTest, FailsAnUnansweredChunk) {
   EXPECT_THAT(list_failed_metrics(), ElementsAre("unanswered_chunk_count"));
 }
 
+TEST_F(CheckerTest, ResultThatOvertakesItsAcknowledgmentIsUnansweredAndStillCompared) {
+  ChunkRecord& chunk = history.streams.back().chunks.back();
+  chunk.accepted_s = kInfinity;
+  chunk.is_awaiting_reply = true;
+  EXPECT_THAT(list_failed_metrics(), ElementsAre("unanswered_chunk_count"));
+  chunk.expected_hash ^= 1;
+  EXPECT_THAT(list_failed_metrics(), ElementsAre("incorrect_result_count", "unanswered_chunk_count"));
+}
+
+TEST_F(CheckerTest, ChunksThatIngressStillHoldsAreUnfinishedAndFailTheRun) {
+  history.results.resize(history.results.size() - 3);
+  history.pending_chunks[kStreamCount - 1] = {kChunkCount - 2, kChunkCount};
+  EXPECT_EQ(measure("lost_chunk_count"), 3);
+  EXPECT_EQ(measure("unfinished_chunk_count"), 2);
+  EXPECT_THAT(list_failed_metrics(), ElementsAre("lost_chunk_count"));
+}
+
+TEST_F(CheckerTest, ResultsOfARunThatEndedEarlyAreNeitherRightNorWrong) {
+  history.has_expected_results = false;
+  get_result(2, 7).hash ^= 1;
+  EXPECT_EQ(measure("incorrect_result_count"), std::nullopt);
+}
+
+TEST_F(CheckerTest, ReportsHealthySitesBesideAllSites) {
+  history.remote_host_count = 4;
+  history.sites = {{0, 0.1}, {1, 0.5}, {2, 0.49}, {3, 0}};
+  stall_stream(1, {10, 15});
+  const Report report = check();
+  const Report& sites = report["healthy_sites"];
+  EXPECT_EQ(sites["count"], 3);
+  EXPECT_EQ(sites["total_count"], 4);
+  EXPECT_NEAR(sites["classes"]["main"]["p99_latency_ms"]["healthy"].get<double>(), 10, 1e-3);
+  EXPECT_GT(sites["classes"]["main"]["p99_latency_ms"]["all"], 1000);
+  EXPECT_THAT(format_report(report), testing::ContainsRegex("all 4 sites +3 with steal under 0.5 cores"));
+}
+
+TEST_F(CheckerTest, PortsOfASharedHostCarryTheBytesOfBothNodes) {
+  document["nodes"]["reassembly"]["shares_hosts_with"] = "ingress";
+  add_node("ingress", 300'000).name = "ingress-0";
+  add_node("reassembly", 200'000).name = "reassembly-0";
+  EXPECT_THAT(measure("max_port_utilization"), is_near(0.5));
+}
+
 TEST_F(CheckerTest, FailsResultsOfChunksThatWereNeverAccepted) {
   history.streams[0].chunks.back().accepted_s = kInfinity;
   EXPECT_THAT(list_failed_metrics(), ElementsAre("incorrect_result_count"));

@@ -161,6 +161,28 @@ def test_nodes_taps_and_consumers_on_remote_hosts(tmp_path: Path) -> None:
     assert [machine["tcp_mbit_s"] > 0 for machine in report["machines"]] == [True, True]
 
 
+def test_shared_hosts_with_tls_on_remote_hosts(tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path, environment="virtual_machines")
+    topology = tmp_path / "topology.json"
+    topology.write_text(json.dumps({"reassembly": {"count": 4, "shares_hosts_with": "ingress"}}))
+    (tmp_path / "secret").write_text(secrets.token_hex(32))
+    arguments = ["--secret-file", tmp_path / "secret", "--topology", topology]
+    arguments += ["--set", "network.congestion_control=reno"]
+    addresses = choose_host_addresses(6)
+    with ExitStack() as stack:
+        for address in addresses:
+            log_directory = tmp_path / "hosts" / address
+            stack.enter_context(start_bench("host", scenario, *arguments, "--listen", address, "--logs", log_directory))
+        arguments += ["--node-host", ",".join(addresses[:3]), "--tap-host", ",".join(addresses[3:5])]
+        report = run_scenario(scenario, tmp_path, *arguments, "--consumer-host", addresses[5], "--tls")
+    assert report["tls"]
+    machines = {path.stem: path.parent for path in tmp_path.glob("hosts/*/*.log")}
+    assert [machines[f"reassembly-{index}"] == machines[f"ingress-{index}"] for index in range(4)] == [True] * 4
+    assert machines["ingress-0"] != machines["ingress-1"]
+    assert report["healthy_sites"]["total_count"] == 4
+    assert None not in report["healthy_sites"]["steal_cores"]
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
 def test_interrupted_run_leaves_nothing(signal_number: int, tmp_path: Path) -> None:
     fault = {"at_s": 0.5, "action": "crash_node", "target": {"roles": ["decode"]}}
