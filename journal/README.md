@@ -64,6 +64,7 @@ identifier by which other notes cite it.
 
 - [Flow state and per-packet cost of reassembly](reassembly-cost.md)
 - [Flow identity, doubtful segments and wrong timestamps](flow-identity-and-time.md)
+- [Wrong results on ordinary capture setups](wrong-results.md)
 - [Protocol decoding and the result writer](protocol-decoding.md)
 - [Pairing HTTP messages under packet loss](http-pairing.md)
 - [What reassembly forwards](payload-forwarding.md)

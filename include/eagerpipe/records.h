@@ -97,7 +97,8 @@ struct FlowStartRecord {
   int64_t time_ns = 0;
   /// Names the flow until its FlowEndRecord, and is then reused. Indexes are dense from 0, so they can index an array.
   uint32_t flow_index = 0;
-  /// The sequence number of the first TCP packet, or 0 for other protocols.
+  /// The sequence number of the first TCP packet, or 0 for other protocols. The copy of a connection whose numbers a
+  /// firewall has translated has that of the original.
   uint32_t first_sequence_number = 0;
   FlowIdentity identity;
 };
@@ -110,7 +111,9 @@ struct PayloadRecord {
   int64_t time_ns = 0;
   uint32_t flow_index = 0;
   Direction direction = kToServer;
-  std::array<uint8_t, 3> reserved{};
+  uint8_t reserved = 0;
+  /// Of a UDP datagram over IPv4; otherwise 0. It tells a duplicate in the capture from a retransmission.
+  uint16_t ip_identification = 0;
 };
 
 /// Bytes of a TCP direction that are skipped before its next PayloadRecord: they were not captured, or they are part

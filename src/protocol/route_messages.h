@@ -50,7 +50,7 @@ enum class StageCall : uint8_t { kRestore, kChunk, kSnapshot };
 
 /// Raise it in each release whose built-in stages can give other results for the same input. The sink then compares the
 /// replay of each open stream with its stored results (I9). 0 stands for unknown code, such as that of release 0.2.0.
-inline constexpr uint32_t kAnalysisRevision = 1;
+inline constexpr uint32_t kAnalysisRevision = 2;
 
 /// Takes a chunk past the stages from `stage_index` on, which are not called for it. The sink writes its result.
 struct StageBypass {

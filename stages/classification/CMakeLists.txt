@@ -1,4 +1,4 @@
-eagerpipe_add_library(classification eagerpipe_events fmt::fmt tomlplusplus::tomlplusplus)
+eagerpipe_add_library(classification eagerpipe_events absl::flat_hash_set fmt::fmt tomlplusplus::tomlplusplus)
 
 # The default rules are compiled in as a string literal.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS default_rules.toml)

@@ -15,7 +15,9 @@
 namespace eagerpipe {
 namespace {
 
-constexpr uint8_t kSnapshotVersion = 1;
+constexpr uint8_t kSnapshotVersion = 2;
+/// No rule has this signature_id. It marks the entries of a version 1 snapshot, which had a match count instead.
+constexpr uint32_t kUnknownSignatureId = 0;
 
 /// What the streams of a stage share: its configuration and scratch memory.
 struct Classifier {
@@ -65,7 +67,13 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
   ClassificationProcessor(Classifier& classifier, const StreamInfo& stream, uint32_t pipeline_version,
                           ByteView snapshot)
       : classifier_(classifier), pipeline_version_(pipeline_version) {
-    read_snapshot(snapshot, kSnapshotVersion, [this](ByteReader& reader) { reader(match_counts_); });
+    const uint8_t version = snapshot.empty() ? kSnapshotVersion : std::clamp<uint8_t>(snapshot[0], 1, kSnapshotVersion);
+    read_snapshot(snapshot, version, [this](ByteReader& reader) { reader(last_alerts_); });
+    // The snapshot may be from a pipeline version with other rules. An entry without a rule keeps its lifetime.
+    last_alerts_.update_entries([&](auto& entry) {
+      entry.value = version >= 2 ? entry.value : kUnknownSignatureId;
+      entry.lifetime_s = classifier_.rules.find_suppress_s(entry.value).value_or(entry.lifetime_s);
+    });
     JsonWriter& json = classifier_.json;
     json.clear();
     json.write_key("tenant").write_text(stream.tenant);
@@ -107,10 +115,10 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
     return true;
   }
 
-  void write_snapshot(Bytes& snapshot) const override { ByteWriter{snapshot}(kSnapshotVersion, match_counts_); }
+  void write_snapshot(Bytes& snapshot) const override { ByteWriter{snapshot}(kSnapshotVersion, last_alerts_); }
 
   size_t get_state_bytes() const override {
-    return sizeof *this + stream_members_.size() + match_counts_.get_state_bytes();
+    return sizeof *this + stream_members_.size() + last_alerts_.get_state_bytes();
   }
 
  private:
@@ -172,7 +180,7 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
                     StageOutput& output) {
     const uint32_t now_s = to_table_seconds(time_ns);
     for (const AlertRule& rule : classifier_.rules.get_alert_rules(event_type)) {
-      if (matches_all(rule.conditions, input) && count_match(rule, input, now_s) == 1) {
+      if (matches_all(rule.conditions, input) && record_match(rule, input, now_s)) {
         JsonWriter& json = begin_flow_line(time_ns, "alert", input.identity);
         if (flow_counters != nullptr) {
           write_flow_times(*flow_counters, json);
@@ -181,26 +189,26 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
         end_line(output);
       }
     }
-    // An entry does not name its rule. If no rule has its lifetime, the new one may be any, up to the longest.
-    const auto convert_lifetime = [this](uint32_t lifetime_s) {
-      const std::set<uint32_t>& durations_s = classifier_.rules.get_suppression_durations();
-      return durations_s.empty() || durations_s.contains(lifetime_s) ? lifetime_s : *durations_s.rbegin();
-    };
-    const size_t count = match_counts_.enforce_limits(now_s, classifier_.max_suppression_entries, convert_lifetime);
+    const size_t count = last_alerts_.enforce_limits(now_s, classifier_.max_suppression_entries);
     if (count > 0) {
       write_anomaly({time_ns, count}, "classification.suppression_evicted", output);
     }
   }
 
-  /// Returns the number of this match among those that share one alert.
-  uint32_t count_match(const AlertRule& rule, const RuleInput& input, uint32_t now_s) {
+  /// Returns whether this match of `rule` raises an alert.
+  bool record_match(const AlertRule& rule, const RuleInput& input, uint32_t now_s) {
     if (rule.suppress_s == 0) {
-      return 1;
+      return true;
     }
     const uint64_t key = hash_suppression_key(rule, input);
-    // The entry may be from a pipeline version with another suppress_s.
-    match_counts_.set_lifetime(key, rule.suppress_s);
-    return ++match_counts_.find_or_insert(key, now_s, rule.suppress_s).value;
+    if (auto* const entry = last_alerts_.find_entry(key)) {
+      *entry = {entry->start_s, rule.suppress_s, rule.signature_id};
+      if (entry->is_live(now_s)) {
+        return false;
+      }
+    }
+    last_alerts_.find_or_insert(key, now_s, rule.suppress_s).value = rule.signature_id;
+    return true;
   }
 
   void write_plugin_event(const CustomEventRecord& event, std::string_view tail, StageOutput& output) {
@@ -242,8 +250,8 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
   uint32_t pipeline_version_;
   /// The JSON members that name the stream.
   std::string stream_members_;
-  /// For each suppression key, the matches since its last alert, that one included.
-  ExpiringTable<uint32_t> match_counts_;
+  /// For each suppression key, the time and the signature_id of its last alert. The lifetime is that rule's suppress_s.
+  ExpiringTable<uint32_t> last_alerts_;
 
   uint64_t sequence_ = 0;
   uint64_t event_index_ = 0;

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "stages/classification/url_redaction.h"
 #include "stages/events/json_limits.h"
 #include "stages/events/text.h"
 
@@ -52,7 +51,19 @@ void write_payload_object(const DecodedFlowRecord& flow, Direction direction, Js
   json.end_object();
 }
 
-void write_rule_value(const RuleAttribute& attribute, const RuleInput& input, JsonWriter& json) {
+/// Alerts go to more readers than the events do, and any part of a URL can be a secret. So an alert has only the
+/// longest part of `url` that an operand of `rule` has matched.
+std::string_view get_matched_part(const AlertRule& rule, const RuleAttribute& attribute, std::string_view url) {
+  std::string_view longest;
+  for (const RuleCondition& condition : rule.conditions) {
+    if (condition.get_attribute().get_name() == attribute.get_name()) {
+      longest = std::ranges::max(longest, condition.find_match(url).value_or(""), {}, &std::string_view::size);
+    }
+  }
+  return longest;
+}
+
+void write_rule_value(const AlertRule& rule, const RuleAttribute& attribute, const RuleInput& input, JsonWriter& json) {
   const RuleValue value = attribute.get_value(input);
   if (const auto* const number = std::get_if<double>(&value)) {
     // A flow_id has more digits than a float.
@@ -60,9 +71,8 @@ void write_rule_value(const RuleAttribute& attribute, const RuleInput& input, Js
         *number >= 0 && *number < 0x1p53 && *number == static_cast<double>(static_cast<uint64_t>(*number));
     is_count ? json.write_integer(static_cast<uint64_t>(*number)) : json.write_float(static_cast<float>(*number));
   } else if (const auto* const text = std::get_if<std::string_view>(&value)) {
-    // Alerts go to more readers than the events do.
-    attribute.get_format() == RuleAttribute::Format::kUrl ? json.write_text(redact_passwords(*text))
-                                                          : json.write_text(*text);
+    const bool is_url = attribute.get_format() == RuleAttribute::Format::kUrl;
+    json.write_text(is_url ? get_matched_part(rule, attribute, *text) : *text);
   } else if (const auto* const address = std::get_if<ByteView>(&value)) {
     json.write_address(*address);
   } else {
@@ -170,7 +180,7 @@ void write_alert_members(const AlertRule& rule, const RuleInput& input, JsonWrit
   for (const RuleCondition& condition : rule.conditions) {
     const RuleAttribute& attribute = condition.get_attribute();
     if (std::exchange(previous_name, attribute.get_name()) != attribute.get_name()) {
-      write_rule_value(attribute, input, json.write_key(attribute.get_name()));
+      write_rule_value(rule, attribute, input, json.write_key(attribute.get_name()));
     }
   }
   json.end_object();

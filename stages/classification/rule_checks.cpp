@@ -111,6 +111,12 @@ bool has_letter_or_digit(std::string_view text) {
   });
 }
 
+/// A name of multicast DNS or LLMNR is in UTF-8, with spaces and punctuation.
+bool may_be_local_name(std::string_view attribute_name, Test test, std::string_view name) {
+  return attribute_name == "rrname" && (test == Test::kPrefix || name.find('.') == std::string_view::npos ||
+                                        contains_ignoring_case(name, ".local") || contains_ignoring_case(name, "._"));
+}
+
 /// A name on the wire can have any bytes, so `contains` can still look for what this function refuses.
 std::string_view find_host_name_error(std::string_view attribute_name, Test test, std::string_view operand) {
   if (test == Test::kContains) {
@@ -128,10 +134,7 @@ std::string_view find_host_name_error(std::string_view attribute_name, Test test
   if (test != Test::kSuffix && name.starts_with('.') && name != ".") {
     return "a name does not start with a dot; use suffix or a leading \"*.\"";
   }
-  // Multicast DNS and LLMNR have names in UTF-8, with spaces and punctuation.
-  const bool may_be_local =
-      attribute_name == "rrname" && (test == Test::kPrefix || name.find('.') == std::string_view::npos ||
-                                     contains_ignoring_case(name, ".local") || contains_ignoring_case(name, "._"));
+  const bool may_be_local = may_be_local_name(attribute_name, test, name);
   if (name.find("://") != std::string_view::npos ||
       (!may_be_local && (name.find_first_of("[,") != std::string_view::npos || std::ranges::count(name, ':') == 1 ||
                          (name.find('/') != std::string_view::npos && !contains_ignoring_case(name, ".arpa"))))) {
@@ -197,15 +200,15 @@ const RuleCondition* find_positive(const Conditions& conditions, Test test) {
 bool can_match_number(const Conditions& conditions, const NumberRange& range) {
   const auto is_match = [&](double number) { return range.contains(number) && satisfies_all(conditions, number); };
   if (const RuleCondition* const equality = find_positive(conditions, Test::kIs)) {
-    return std::ranges::any_of(equality->get_operands().numbers, is_match);
+    return std::ranges::any_of(equality->get_numbers(), is_match);
   }
   const RuleCondition* const min = find_positive(conditions, Test::kMin);
-  double number = min != nullptr ? std::max(range.min, min->get_operands().numbers.front()) : range.min;
+  double number = min != nullptr ? std::max(range.min, min->get_numbers().front()) : range.min;
   number = range.is_whole ? std::ceil(number) : number;
   // Only is_not can exclude the lowest value and permit a higher one, and each operand excludes one value.
   size_t operand_count = 0;
   for (const RuleCondition* const condition : conditions) {
-    operand_count += condition->get_operands().numbers.size();
+    operand_count += condition->get_numbers().size();
   }
   for (; operand_count > 0 && !is_match(number); --operand_count) {
     number = range.is_whole ? number + 1 : std::nextafter(number, INFINITY);
@@ -215,8 +218,8 @@ bool can_match_number(const Conditions& conditions, const NumberRange& range) {
 
 bool can_match_free_text(const Conditions& conditions) {
   if (const RuleCondition* const equality = find_positive(conditions, Test::kIs);
-      equality != nullptr && equality->get_operands().wildcard_suffixes.empty()) {
-    return std::ranges::any_of(equality->get_operands().texts,
+      equality != nullptr && !equality->has_wildcards()) {
+    return std::ranges::any_of(equality->get_texts().get_texts(),
                                [&](std::string_view text) { return satisfies_all(conditions, text); });
   }
   // A value that has a required part also has every part of that part.
@@ -226,7 +229,7 @@ bool can_match_free_text(const Conditions& conditions) {
       return other->is_negated() && (other->get_test() == required->get_test() || other->get_test() == Test::kContains);
     });
     return required->is_negated() || required->get_test() == Test::kIs ||
-           std::ranges::any_of(required->get_operands().texts,
+           std::ranges::any_of(required->get_texts().get_texts(),
                                [&](std::string_view part) { return satisfies_all(exclusions, part); });
   });
 }
@@ -235,11 +238,8 @@ bool can_match_address(const Conditions& conditions) {
   const RuleCondition* const required = find_positive(conditions, Test::kIs);
   const auto excluded = std::ranges::find_if(conditions, &RuleCondition::is_negated);
   return required == nullptr || excluded == conditions.end() ||
-         std::ranges::any_of(required->get_operands().ranges, [&](const AddressRange& inner) {
-           return std::ranges::none_of((*excluded)->get_operands().ranges, [&](const AddressRange& outer) {
-             return outer.prefix_bits <= inner.prefix_bits && outer.contains(inner.prefix);
-           });
-         });
+         std::ranges::any_of(required->get_addresses().get_ranges(),
+                             [&](const AddressRange& range) { return !(*excluded)->get_addresses().includes(range); });
 }
 
 /// `conditions` test one attribute.
@@ -314,6 +314,28 @@ std::string find_operand_error(const RuleAttribute& attribute, Test test, const 
     }
   }
   return cause.empty() ? cause : fmt::format("\"{}\" is no value of {}: {}", operand, attribute.get_name(), cause);
+}
+
+std::string find_indicator_error(const RuleAttribute& attribute, Test test, std::string_view operand) {
+  constexpr auto kDefangedParts = std::to_array<std::string_view>(
+      {"[.]", "(.)", "{.}", "[dot]", "(dot)", "{dot}", "[:]", "[://]", "hxxp://", "hxxps://"});
+  const bool is_name = attribute.get_format() == RuleAttribute::Format::kHostName;
+  const auto is_control = [](char character) { return static_cast<uint8_t>(character) < ' '; };
+  const auto has_part = [&](std::string_view part) { return contains_ignoring_case(operand, part); };
+  std::string_view cause;
+  if (has_letter_or_digit(operand) &&
+      (operand.find_first_of("\r\n") != std::string_view::npos ||
+       (is_name && test != Test::kContains && std::ranges::any_of(operand, is_control)))) {
+    cause = "it has a line end or another control character";
+  } else if ((is_name || attribute.get_format() == RuleAttribute::Format::kUrl) &&
+             std::ranges::any_of(kDefangedParts, has_part)) {
+    cause = "it is defanged; write it as it travels";
+  } else if (is_name && (test == Test::kIs || test == Test::kSuffix) &&
+             !may_be_local_name(attribute.get_name(), test, operand) &&
+             (operand.find_first_of("(){}<>]\"'|;#@?") != std::string_view::npos || has_part(".."))) {
+    cause = "expected one host name, without punctuation or an empty label";
+  }
+  return cause.empty() ? "" : fmt::format("{:?} is no value of {}: {}", operand, attribute.get_name(), cause);
 }
 
 std::string find_operand_error(const RuleAttribute& attribute, Test test, double operand,

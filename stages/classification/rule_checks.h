@@ -28,4 +28,7 @@ std::string find_contradiction(std::span<const RuleCondition> conditions, const 
 /// Checks that an event of `event_type` can have the protocols and ports that `conditions` require.
 std::string find_protocol_contradiction(std::span<const RuleCondition> conditions, EventType event_type);
 
+/// Like find_operand_error, for what lists of indicators leave in a value: line ends, quotes and defanged dots.
+std::string find_indicator_error(const RuleAttribute& attribute, RuleCondition::Test test, std::string_view operand);
+
 }  // namespace eagerpipe

@@ -3,41 +3,9 @@
 #include <cmath>
 #include <utility>
 
-#include <arpa/inet.h>
-
 #include "stages/events/text.h"
 
 namespace eagerpipe {
-namespace {
-
-/// Sizes first: most comparisons then read no text.
-bool is_text_less(std::string_view left, std::string_view right) {
-  return left.size() != right.size()
-             ? left.size() < right.size()
-             : std::ranges::lexicographical_compare(left, right, {}, to_lowercase, to_lowercase);
-}
-
-}  // namespace
-
-std::optional<AddressRange> AddressRange::parse(const std::string& text) {
-  const size_t slash = text.find('/');
-  const bool is_ipv6 = text.find(':') != std::string::npos;
-  Bytes prefix(is_ipv6 ? 16 : 4);
-  const std::optional<size_t> bit_count =
-      slash == std::string::npos ? 8 * prefix.size() : parse_integer<size_t>(std::string_view(text).substr(slash + 1));
-  if (!bit_count || *bit_count > 8 * prefix.size() ||
-      inet_pton(is_ipv6 ? AF_INET6 : AF_INET, text.substr(0, slash).c_str(), prefix.data()) != 1) {
-    return std::nullopt;
-  }
-  return AddressRange{std::move(prefix), *bit_count};
-}
-
-bool AddressRange::contains(ByteView address) const {
-  const size_t byte_count = prefix_bits / 8;
-  const size_t bit_count = prefix_bits % 8;
-  return address.size() == prefix.size() && std::memcmp(address.data(), prefix.data(), byte_count) == 0 &&
-         (bit_count == 0 || (address[byte_count] ^ prefix[byte_count]) >> (8 - bit_count) == 0);
-}
 
 RuleCondition::RuleCondition(RuleAttribute attribute, Test test, bool is_negated, Operands operands,
                              SettingsRevision revision)
@@ -45,19 +13,19 @@ RuleCondition::RuleCondition(RuleAttribute attribute, Test test, bool is_negated
       test_(test),
       is_negated_(is_negated),
       matches_missing_(is_negated && revision != SettingsRevision::kOriginal),
-      operands_(std::move(operands)) {
+      numbers_(std::move(operands.numbers)),
+      addresses_(std::move(operands.addresses)) {
   const auto format = revision == SettingsRevision::kOriginal ? RuleAttribute::Format::kPlain : attribute.get_format();
   if (format == RuleAttribute::Format::kHostName && (test == Test::kIs || test == Test::kSuffix)) {
-    normalize_host_names();
+    normalize_host_names(operands.texts);
   } else if (format == RuleAttribute::Format::kSinglePrecision) {
     // An operand is rounded like the values, or none would equal 100000001.
-    for (double& number : operands_.numbers) {
+    for (double& number : numbers_) {
       number = std::abs(number) < 0x1p64 ? static_cast<float>(number) : number;
     }
   }
-  std::ranges::sort(operands_.numbers);
-  std::ranges::sort(operands_.texts, is_text_less);
-  std::ranges::sort(operands_.wildcard_suffixes, is_text_less);
+  std::ranges::sort(numbers_);
+  texts_ = TextSet(std::move(operands.texts));
   if (attribute.get_format() == RuleAttribute::Format::kAppProtocol) {
     for (size_t protocol = 0; protocol < matching_app_protocols_.size(); ++protocol) {
       matching_app_protocols_[protocol] = matches_value(get_enumerator_name(kAppProtocolNames, protocol));
@@ -65,13 +33,15 @@ RuleCondition::RuleCondition(RuleAttribute attribute, Test test, bool is_negated
   }
 }
 
-void RuleCondition::normalize_host_names() {
+void RuleCondition::normalize_host_names(std::vector<std::string>& names) {
   ignores_trailing_dot_ = true;
-  for (const std::string& operand : std::exchange(operands_.texts, {})) {
+  std::vector<std::string> suffixes;
+  for (const std::string& operand : std::exchange(names, {})) {
     const bool has_wildcard = operand.starts_with("*.");
-    auto& list = has_wildcard && test_ == Test::kIs ? operands_.wildcard_suffixes : operands_.texts;
+    auto& list = has_wildcard && test_ == Test::kIs ? suffixes : names;
     list.emplace_back(remove_trailing_dot(operand).substr(has_wildcard ? 1 : 0));
   }
+  wildcard_suffixes_ = TextSet(std::move(suffixes));
 }
 
 bool RuleCondition::matches_value(const RuleValue& value) const {
@@ -79,11 +49,10 @@ bool RuleCondition::matches_value(const RuleValue& value) const {
     return matches_number(*number) != is_negated_;
   }
   if (const auto* const text = std::get_if<std::string_view>(&value)) {
-    return matches_text(*text) != is_negated_;
+    return find_match(*text).has_value() != is_negated_;
   }
   if (const auto* const address = std::get_if<ByteView>(&value)) {
-    return std::ranges::any_of(operands_.ranges, [&](const AddressRange& range) { return range.contains(*address); }) !=
-           is_negated_;
+    return addresses_.includes(AddressRange::from_address(*address)) != is_negated_;
   }
   return matches_missing_;
 }
@@ -91,34 +60,26 @@ bool RuleCondition::matches_value(const RuleValue& value) const {
 bool RuleCondition::matches_number(double number) const {
   switch (test_) {
     case Test::kMin:
-      return number >= operands_.numbers.front();
+      return number >= numbers_.front();
     case Test::kMax:
-      return number <= operands_.numbers.back();
+      return number <= numbers_.back();
     default:
-      return std::ranges::binary_search(operands_.numbers, number);
+      return std::ranges::binary_search(numbers_, number);
   }
 }
 
-bool RuleCondition::matches_wildcard(std::string_view name) const {
-  const std::vector<std::string>& suffixes = operands_.wildcard_suffixes;
-  for (size_t dot = name.find('.'); dot != std::string_view::npos; dot = name.find('.', dot + 1)) {
-    if (std::binary_search(suffixes.begin(), suffixes.end(), name.substr(dot), is_text_less)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-bool RuleCondition::matches_text(std::string_view text) const {
+TextSet::Match RuleCondition::find_match(std::string_view text) const {
   text = ignores_trailing_dot_ ? remove_trailing_dot(text) : text;
-  if (test_ == Test::kIs) {
-    return std::binary_search(operands_.texts.begin(), operands_.texts.end(), text, is_text_less) ||
-           (!operands_.wildcard_suffixes.empty() && matches_wildcard(text));
+  switch (test_) {
+    case Test::kPrefix:
+      return texts_.find_prefix(text);
+    case Test::kSuffix:
+      return texts_.find_suffix(text);
+    case Test::kContains:
+      return texts_.find_substring(text);
+    default:
+      return has_wildcards() && wildcard_suffixes_.find_suffix(text) ? text : texts_.find_whole(text);
   }
-  const auto has_part = test_ == Test::kPrefix   ? starts_with_ignoring_case
-                        : test_ == Test::kSuffix ? ends_with_ignoring_case
-                                                 : contains_ignoring_case;
-  return std::ranges::any_of(operands_.texts, [&](const std::string& part) { return has_part(text, part); });
 }
 
 }  // namespace eagerpipe

@@ -4,21 +4,12 @@
 #include <string>
 #include <vector>
 
+#include "stages/classification/address_set.h"
 #include "stages/classification/rule_attribute.h"
 #include "stages/classification/settings_revision.h"
+#include "stages/classification/text_set.h"
 
 namespace eagerpipe {
-
-struct AddressRange {
-  /// 4 or 16 bytes.
-  Bytes prefix;
-  size_t prefix_bits = 0;
-
-  /// Parses an address or a CIDR range.
-  static std::optional<AddressRange> parse(const std::string& text);
-
-  bool contains(ByteView address) const;
-};
 
 /// One test of one attribute against a list of operands, of which any may match. Text is compared ignoring ASCII case.
 /// A negated test is the exact opposite of the test, so a missing value passes it.
@@ -30,9 +21,7 @@ class RuleCondition {
   struct Operands {
     std::vector<double> numbers;
     std::vector<std::string> texts;
-    std::vector<AddressRange> ranges;
-    /// The constructor moves here each host name of kIs that starts with "*.", without the asterisk.
-    std::vector<std::string> wildcard_suffixes;
+    AddressSet addresses;
   };
 
   RuleCondition(RuleAttribute attribute, Test test, bool is_negated, Operands operands, SettingsRevision revision);
@@ -40,7 +29,11 @@ class RuleCondition {
   const RuleAttribute& get_attribute() const { return attribute_; }
   Test get_test() const { return test_; }
   bool is_negated() const { return is_negated_; }
-  const Operands& get_operands() const { return operands_; }
+  /// Ascending.
+  const std::vector<double>& get_numbers() const { return numbers_; }
+  const TextSet& get_texts() const { return texts_; }
+  const AddressSet& get_addresses() const { return addresses_; }
+  bool has_wildcards() const { return !wildcard_suffixes_.is_empty(); }
 
   bool matches(const RuleInput& input) const {
     return attribute_.get_format() == RuleAttribute::Format::kAppProtocol
@@ -49,19 +42,24 @@ class RuleCondition {
   }
   bool matches_value(const RuleValue& value) const;
 
+  /// Returns the part of `text` that an operand matches, whether the condition is negated or not.
+  TextSet::Match find_match(std::string_view text) const;
+
  private:
-  void normalize_host_names();
+  /// Removes trailing dots, and moves the names with a wildcard that need their own set.
+  void normalize_host_names(std::vector<std::string>& names);
   bool matches_number(double number) const;
-  bool matches_wildcard(std::string_view name) const;
-  bool matches_text(std::string_view text) const;
 
   RuleAttribute attribute_;
   Test test_;
   bool is_negated_;
   bool matches_missing_;
   bool ignores_trailing_dot_ = false;
-  /// Sorted, so that kIs stays fast with long lists of indicators.
-  Operands operands_;
+  std::vector<double> numbers_;
+  TextSet texts_;
+  /// Each host name of kIs that starts with "*.", without the asterisk.
+  TextSet wildcard_suffixes_;
+  AddressSet addresses_;
   /// The result for each AppProtocol. Most conditions test it, and comparing its name would cost far more.
   std::bitset<UINT8_MAX + 1> matching_app_protocols_;
 };

@@ -142,11 +142,14 @@ RuleCondition parse_condition(const RuleAttribute& attribute, std::string_view o
                              *element);
     } else if (const std::string text = to_string(*element, name); attribute.get_type() == Type::kText) {
       scope.require_no_error(find_operand_error(attribute, found->test, text, scope.range), *element);
+      if (scope.revision > SettingsRevision::kUncheckedIndicators) {
+        scope.require_no_error(find_indicator_error(attribute, found->test, text), *element);
+      }
       operands.texts.push_back(text);
     } else {
       const std::optional<AddressRange> range = AddressRange::parse(text);
       require(range.has_value(), *element, "\"{}\" is not an IP address or a CIDR range", text);
-      operands.ranges.push_back(*range);
+      operands.addresses.insert(*range);
     }
   }
   return {attribute, found->test, found->is_negated, std::move(operands), scope.revision};
@@ -346,7 +349,7 @@ RuleSet::RuleSet(const std::optional<std::string>& toml_text, SettingsRevision r
       require(is_new, *rule, "signature_id {} is used twice", signature_id);
       for (const EventType event_type : parse_event_types(*rule->get("event"), revision)) {
         AlertRule alert_rule = parse_alert_rule(*rule, signature_id, {event_type, true, revision, range});
-        suppression_durations_s_.insert(alert_rule.suppress_s);
+        suppress_s_by_id_[signature_id] = alert_rule.suppress_s;
         alert_rules_[static_cast<size_t>(event_type)].push_back(std::move(alert_rule));
       }
     }

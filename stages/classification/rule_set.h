@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <absl/container/flat_hash_map.h>
 
 #include "stages/classification/rule_condition.h"
 
@@ -39,14 +39,17 @@ class RuleSet {
     return alert_rules_[static_cast<size_t>(event_type)];
   }
 
-  /// The suppress_s of every alert rule.
-  const std::set<uint32_t>& get_suppression_durations() const { return suppression_durations_s_; }
+  /// Returns nothing if no rule has `signature_id`.
+  std::optional<uint32_t> find_suppress_s(uint32_t signature_id) const {
+    const auto position = suppress_s_by_id_.find(signature_id);
+    return position != suppress_s_by_id_.end() ? std::optional(position->second) : std::nullopt;
+  }
 
  private:
   /// The last one has no conditions.
   std::vector<LabelRule> label_rules_;
   std::array<std::vector<AlertRule>, kEventTypeNames.size()> alert_rules_;
-  std::set<uint32_t> suppression_durations_s_;
+  absl::flat_hash_map<uint32_t, uint32_t> suppress_s_by_id_;
 };
 
 }  // namespace eagerpipe

@@ -12,7 +12,9 @@ enum class SettingsRevision : uint8_t {
   kOriginal = 1,
   /// It means the same as kCurrent, but accepts a rule whose protocols exclude each other or its event types.
   kUncheckedProtocols = 2,
-  kCurrent = 3,
+  /// It means the same too, but accepts a text operand with a line end or a defanged name.
+  kUncheckedIndicators = 3,
+  kCurrent = 4,
 };
 
 }  // namespace eagerpipe

@@ -132,6 +132,9 @@ struct AnalyzerContext {
   uint16_t idle_ms = 0;
   /// The current payload of a UDP flow, or DNS message of a TCP flow.
   ByteView message;
+  /// That of the PayloadRecord, and the number of events that its datagram has had.
+  uint16_t ip_identification = 0;
+  uint32_t datagram_event_count = 0;
   /// Set while the flow ends.
   const FlowSummary* final_summary = nullptr;
   /// An analyzer that stops can leave the rest of the payload here, for the protocol that it starts.
@@ -175,13 +178,13 @@ struct AnalyzerContext {
     }
     const bool starts_at_server =
         (flow.convert_to_identity(static_cast<Direction>(flow.first_direction)) == kToClient) != is_message_reversed;
-    // A host on several networks sends its multicast messages to each.
-    const bool is_copy =
-        flow.identity.protocol == kTcp
-            ? mirror_filter.filter_tcp_event(record, fields, message, flow.first_sequence_number, flow.event_count,
-                                             stream_time_ns)
-            : !flow.has_group_address() &&
-                  mirror_filter.filter_udp_event(record, fields, message, starts_at_server, stream_time_ns);
+    const bool is_copy = flow.identity.protocol == kTcp
+                             ? mirror_filter.filter_tcp_event(record, fields, message, flow.first_sequence_number,
+                                                              flow.event_count, stream_time_ns)
+                             : mirror_filter.filter_udp_event(record, fields,
+                                                              {message, ip_identification, datagram_event_count++,
+                                                               starts_at_server, flow.has_group_address()},
+                                                              stream_time_ns);
     if (!is_copy) {
       write_record(output, record, fields);
     }

@@ -6,12 +6,13 @@
 
 #include "eagerpipe/record_processor.h"
 #include "stages/decode/flow_decoder.h"
+#include "stages/decode/idle_connections.h"
 #include "stages/events/settings_reader.h"
 
 namespace eagerpipe {
 namespace {
 
-constexpr uint8_t kSnapshotVersion = 5;
+constexpr uint8_t kSnapshotVersion = 6;
 /// Far above the flow count of `reassembly`. It bounds the table for damaged input.
 constexpr uint32_t kMaxFlowIndex = 1U << 23;
 
@@ -34,6 +35,9 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
       mirror_filter_.load_state(reader, version, last_payload_ns_);
       if (version >= 5) {
         reader(first_flow_ns_);
+      }
+      if (version >= 6) {
+        idle_connections_.load_state(reader);
       }
       reader(index_count);
       reader.require(index_count);
@@ -89,14 +93,17 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     ByteWriter writer(snapshot);
     writer(kSnapshotVersion, last_payload_ns_);
     mirror_filter_.save_state(writer);
-    writer(first_flow_ns_, static_cast<uint32_t>(flows_.size()));
+    writer(first_flow_ns_);
+    idle_connections_.save_state(writer);
+    writer(static_cast<uint32_t>(flows_.size()));
     for (const FlowDecoder& flow : flows_) {
       flow.save(writer, kSnapshotVersion);
     }
   }
 
   size_t get_state_bytes() const override {
-    return sizeof *this + flows_.capacity() * sizeof(FlowDecoder) + buffered_bytes_ + mirror_filter_.get_state_bytes();
+    return sizeof *this + flows_.capacity() * sizeof(FlowDecoder) + buffered_bytes_ + mirror_filter_.get_state_bytes() +
+           idle_connections_.get_state_bytes();
   }
 
  private:
@@ -158,6 +165,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
       const ByteView bytes = record.get_tail<PayloadRecord>();
       const bool has_syn = apply_position(payload.flow_index, bytes.size(), context);
       context.can_defer = true;
+      context.ip_identification = payload.ip_identification;
       flow.process_payload(static_cast<Direction>(payload.direction & 1), bytes, has_syn, context);
       if (context.deferred_bytes > 0) {
         deferred_ = std::make_unique<DeferredPayload>(
@@ -221,6 +229,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
         flow.stop_decoding(context);
       }
       flow.complete_record(record, sizes);
+      idle_connections_.complete_record(record);
     });
     write_record(output, record, {reinterpret_cast<const uint8_t*>(&sizes), tail.empty() ? 0 : sizeof sizes});
     if (record.is_final() && find_flow(summary.flow_index) != nullptr) {
@@ -278,6 +287,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   /// Includes each flow that has a queue to trim.
   absl::btree_set<uint32_t> trimmable_flow_indexes_;
   MirrorFilter mirror_filter_;
+  IdleConnections idle_connections_;
   /// It and its segment's records are in one chunk, so it is no part of a snapshot.
   std::optional<TcpPositionRecord> position_;
   /// The payload that filled the output. Null between chunks.

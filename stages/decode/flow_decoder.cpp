@@ -1,6 +1,7 @@
 #include "stages/decode/flow_decoder.h"
 
 #include "stages/decode/dns_message.h"
+#include "stages/decode/message_framing.h"
 #include "stages/events/proxy_header.h"
 
 namespace eagerpipe {
@@ -295,6 +296,9 @@ void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, An
   if (detection.protocol == AppProtocol::kUnknown && !is_in_proxy_header && identity.protocol == kTcp) {
     detection.protocol = pending.detect_in_lines(identity, direction, payload, is_after_loss, context.time_ns);
     start = detection.protocol == AppProtocol::kUnknown ? start : ByteView(prefix);
+    if (detection.protocol == AppProtocol::kUnknown && is_after_loss) {
+      detection.protocol = detect_by_framing(identity, payload);
+    }
   }
 
   if (detection.protocol != AppProtocol::kUnknown) {

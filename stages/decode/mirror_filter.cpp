@@ -16,6 +16,11 @@ constexpr size_t kMaxOriginCount = 2 * kMaxEventCount;
 constexpr uint32_t kMaxTcpDelayMs = 10'000;
 /// A later datagram can be a retransmission that took another route.
 constexpr uint32_t kMaxUdpDelayMs = 1000;
+/// Within one network. A device with fixed ports and sequence numbers can repeat a whole connection.
+constexpr uint32_t kMaxDuplicateDelayMs = 1000;
+/// The same for datagrams without an IP identification, which only their time tells from a retransmission. LLMNR
+/// retransmits after about 100 ms.
+constexpr uint32_t kMaxUnidentifiedDelayMs = 75;
 /// Longer than a resolver waits for an answer.
 constexpr uint32_t kOriginLifetimeMs = 30'000;
 /// `reassembly` can delay a payload by half as long. A larger step back is one of the capture's clock.
@@ -44,11 +49,11 @@ std::optional<Direction> get_lookup_direction(const EventRecord& event, ByteView
              : std::nullopt;
 }
 
+/// The limits are for entries of different networks, and of one network.
 template <class Entry>
-bool are_copies(const Entry& left, const Entry& right, uint32_t max_delay_ms) {
-  return left.network != right.network &&
-         std::max(left.time_ns, right.time_ns) - std::min(left.time_ns, right.time_ns) <
-             max_delay_ms * uint64_t{1'000'000};
+bool are_copies(const Entry& left, const Entry& right, uint32_t max_delay_ms, uint32_t max_duplicate_delay_ms) {
+  return std::max(left.time_ns, right.time_ns) - std::min(left.time_ns, right.time_ns) <
+         (left.network != right.network ? max_delay_ms : max_duplicate_delay_ms) * uint64_t{1'000'000};
 }
 
 /// An entry lasts a second longer than `max_delay_ms`, because the table's time is not the event's. A full table treats
@@ -70,7 +75,7 @@ bool MirrorFilter::filter_tcp_event(EventRecord& event, ByteView fields, ByteVie
       compute_fingerprint(event.identity, fields, uint64_t{first_sequence_number} << 32 | event_index);
   const Entry entry{get_network(event.identity), static_cast<uint64_t>(event.time_ns)};
   const Entry* const other = state.tcp_events.find(fingerprint, time_ms);
-  if (other != nullptr && are_copies(*other, entry, kMaxTcpDelayMs)) {
+  if (other != nullptr && are_copies(*other, entry, kMaxTcpDelayMs, kMaxDuplicateDelayMs)) {
     if (const Origin* const original = state.origins.find(fingerprint, time_ms)) {
       track_lookup(event, message, *original);
     }
@@ -86,27 +91,38 @@ bool MirrorFilter::filter_tcp_event(EventRecord& event, ByteView fields, ByteVie
   return false;
 }
 
-bool MirrorFilter::filter_udp_event(EventRecord& event, ByteView fields, ByteView datagram, bool starts_at_server,
+bool MirrorFilter::filter_udp_event(EventRecord& event, ByteView fields, const Datagram& datagram,
                                     int64_t stream_time_ns) {
-  // A DNS identifier or the random bytes of a ClientHello make a datagram unique. Two networks can each have an equal
-  // DNS message with the identifier 0.
-  if (datagram.size() < 2 || (datagram[0] | datagram[1]) == 0) {
+  const ByteView payload = datagram.payload;
+  if (payload.size() < 2) {
     return false;
   }
   State& state = update_state(stream_time_ns);
   const uint32_t time_ms = state.get_time_ms();
   const FlowIdentity& flow = event.identity;
-  const uint64_t fingerprint = compute_fingerprint(flow, fields, XXH3_64bits(datagram.data(), datagram.size()));
+  // A DNS identifier or the random bytes of a ClientHello make a datagram unique. But two networks can each have an
+  // equal DNS message with the identifier 0, and a host on several networks sends its multicast messages to each.
+  const bool is_per_network = (payload[0] | payload[1]) == 0 || datagram.has_group_address;
+  const uint64_t payload_hash =
+      XXH3_64bits_withSeed(payload.data(), payload.size(), is_per_network ? get_network(flow) : 0);
+  const uint64_t fingerprint = compute_fingerprint(flow, fields, payload_hash + datagram.event_index);
   // A flow has the identifiers of its first datagram only. Two that start at opposite ends of one network each have
   // their replies from another one.
-  const Entry entry{get_network(flow) ^ (starts_at_server ? kServerStartBit : 0), static_cast<uint64_t>(event.time_ns)};
-  const UdpEntry* const other = state.udp_events.find(fingerprint, time_ms);
-  if (other != nullptr && are_copies(other->entry, entry, kMaxUdpDelayMs)) {
-    track_lookup(event, datagram, other->origin);
-    return true;
+  const Entry entry{get_network(flow) ^ (datagram.starts_at_server ? kServerStartBit : 0),
+                    static_cast<uint64_t>(event.time_ns)};
+  if (const UdpEntry* const other = state.udp_events.find(fingerprint, time_ms)) {
+    const uint32_t max_duplicate_delay_ms = other->origin.ip_identification != datagram.ip_identification ? 0
+                                            : datagram.ip_identification == 0 ? kMaxUnidentifiedDelayMs
+                                                                              : kMaxDuplicateDelayMs;
+    if (are_copies(other->entry, entry, kMaxUdpDelayMs, max_duplicate_delay_ms)) {
+      track_lookup(event, payload, other->origin);
+      return true;
+    }
   }
-  track_lookup(event, datagram, std::nullopt);
-  add_entry(state.udp_events, fingerprint, {entry, get_origin(flow)}, time_ms, kMaxUdpDelayMs);
+  track_lookup(event, payload, std::nullopt);
+  Origin origin = get_origin(flow);
+  origin.ip_identification = datagram.ip_identification;
+  add_entry(state.udp_events, fingerprint, {entry, origin}, time_ms, kMaxUdpDelayMs);
   return false;
 }
 

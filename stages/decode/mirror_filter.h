@@ -10,19 +10,28 @@
 namespace eagerpipe {
 
 /// A mirrored trunk shows a routed connection once per VLAN. Each copy is a flow, but its requests happened once.
+/// A mirror of several ports also duplicates packets within one VLAN.
 ///
 /// Only an event with equal content is dropped, so a decoy connection in another VLAN or tunnel can hide nothing.
 class MirrorFilter {
  public:
-  /// Returns whether a flow with the same endpoints and first sequence number, but another VLAN or tunnel, just had
-  /// this event at this `event_index`. `message` is that of a DNS event.
+  struct Datagram {
+    ByteView payload;
+    uint16_t ip_identification = 0;
+    /// Of the event among those of this datagram.
+    uint32_t event_index = 0;
+    /// The event's server has sent the flow's first datagram.
+    bool starts_at_server = false;
+    bool has_group_address = false;
+  };
+
+  /// Returns whether another flow with the same endpoints and first sequence number just had this event at this
+  /// `event_index`. `message` is that of a DNS event.
   bool filter_tcp_event(EventRecord& event, ByteView fields, ByteView message, uint32_t first_sequence_number,
                         uint32_t event_index, int64_t stream_time_ns);
 
-  /// Returns whether such a flow just had this event for the same `datagram`. `starts_at_server` is set if the event's
-  /// server has sent the flow's first datagram.
-  bool filter_udp_event(EventRecord& event, ByteView fields, ByteView datagram, bool starts_at_server,
-                        int64_t stream_time_ns);
+  /// Returns whether a copy of `datagram` just had this event.
+  bool filter_udp_event(EventRecord& event, ByteView fields, const Datagram& datagram, int64_t stream_time_ns);
 
   size_t get_state_bytes() const;
   void save_state(ByteWriter& writer) const;
@@ -40,7 +49,10 @@ class MirrorFilter {
     std::array<uint16_t, 2> vlan_ids{};
     uint32_t tunnel_id = 0;
     TunnelType tunnel_type = TunnelType::kNone;
-    std::array<uint8_t, 7> reserved{};
+    uint8_t reserved = 0;
+    /// Of the datagram, in a UdpEntry.
+    uint16_t ip_identification = 0;
+    uint32_t padding = 0;
   };
 
   struct UdpEntry {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <functional>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -46,26 +45,23 @@ class ExpiringTable {
     return entry;
   }
 
-  /// Does nothing unless `key` has an entry, live or not.
-  void set_lifetime(uint64_t key, uint32_t lifetime_s) {
-    if (const auto position = entries_.find(key); position != entries_.end()) {
-      position->second.lifetime_s = lifetime_s;
-    }
+  /// Returns the entry of `key`, live or not, or null.
+  Entry* find_entry(uint64_t key) {
+    const auto position = entries_.find(key);
+    return position != entries_.end() ? &position->second : nullptr;
   }
 
-  /// Replaces each entry's lifetime with `convert_lifetime(lifetime_s)`.
-  template <class Converter>
-  void convert_lifetimes(Converter&& convert_lifetime) {
+  /// Calls `update_entry(Entry&)` in an unspecified order.
+  template <class Updater>
+  void update_entries(Updater&& update_entry) {
     for (auto& [key, entry] : entries_) {
-      entry.lifetime_s = convert_lifetime(entry.lifetime_s);
+      update_entry(entry);
     }
   }
 
   /// Erases expired entries once in a while. If more than `max_size` remain, evicts the oldest down to three quarters
-  /// of it, and returns their number. An entry expires after `convert_lifetime(lifetime_s)`, but a full table does not
-  /// extend a lifetime, which could evict other entries. It evicts none if erasing extended ones ends the overflow.
-  template <class Converter = std::identity>
-  size_t enforce_limits(uint32_t now_s, size_t max_size, const Converter& convert_lifetime = {}) {
+  /// of it, and returns their number.
+  size_t enforce_limits(uint32_t now_s, size_t max_size) {
     const bool is_full = entries_.size() > max_size;
     // Timestamps that jump back and forth must not cause a sweep at every call.
     const bool is_amortized = ++call_count_ > entries_.size() / kMaxSweptEntriesPerCall;
@@ -76,17 +72,13 @@ class ExpiringTable {
     // One wrong timestamp must not erase everything, so after a jump an entry also survives by the previous time.
     const uint32_t other_s = is_full || Entry{last_sweep_s_, kMinJumpS}.is_live(now_s) ? now_s : last_sweep_s_;
     last_sweep_s_ = now_s;
-    bool has_erased_extended_entry = false;
     // Erasing invalidates no other iterator.
     std::vector<Candidate> candidates;
     candidates.reserve(is_full ? entries_.size() : 0);
     for (auto next = entries_.begin(); next != entries_.end();) {
       const auto position = next++;
-      const Entry& stored = position->second;
-      const uint32_t lifetime_s = convert_lifetime(stored.lifetime_s);
-      const Entry entry{stored.start_s, is_full ? std::min(lifetime_s, stored.lifetime_s) : lifetime_s};
+      const Entry& entry = position->second;
       if (!entry.is_live(now_s) && !entry.is_live(other_s)) {
-        has_erased_extended_entry |= Entry{entry.start_s, lifetime_s}.is_live(now_s);
         entries_.erase(position);
       } else if (is_full) {
         // The difference keeps the order across the wraparound.
@@ -95,8 +87,7 @@ class ExpiringTable {
       }
     }
     const size_t target_size = max_size / 4 * 3;
-    const bool must_evict = is_full && entries_.size() > (has_erased_extended_entry ? max_size : target_size);
-    const size_t evicted_count = must_evict ? entries_.size() - target_size : 0;
+    const size_t evicted_count = is_full && entries_.size() > target_size ? entries_.size() - target_size : 0;
     if (evicted_count > 0) {
       evict_oldest(evicted_count, candidates);
     } else if (entries_.size() < entries_.capacity() / 4 + 1) {
@@ -129,15 +120,19 @@ class ExpiringTable {
     }
   }
 
-  void load(ByteReader& reader) {
+  void load(ByteReader& reader) { load_entries(reader, sizeof(Value)); }
+
+  /// The snapshot has only the first `value_bytes` of each Value. Later members keep their default values.
+  void load_entries(ByteReader& reader, size_t value_bytes) {
+    const size_t missing_bytes = sizeof(Value) - value_bytes;
     uint32_t size = 0;
     reader(last_sweep_s_, call_count_, size);
-    reader.require(size * kEntryBytes);
+    reader.require(size * (kEntryBytes - missing_bytes));
     entries_.reserve(size);
     for (; size > 0; --size) {
       std::pair<uint64_t, Entry> pair;
       reader.read(&pair.first, sizeof pair.first);
-      reader.read(&pair.second, sizeof pair.second);
+      reader.read(&pair.second, sizeof pair.second - missing_bytes);
       entries_.insert(pair);
     }
   }

@@ -8,7 +8,7 @@
 namespace eagerpipe {
 namespace {
 
-constexpr uint8_t kSnapshotVersion = 2;
+constexpr uint8_t kSnapshotVersion = 3;
 
 class FeatureProcessor final : public RecordProcessor<FeatureProcessor> {
  public:

@@ -81,7 +81,21 @@ void ConnectionPeriod::add_interval(uint32_t interval_ms) {
   ++repeat_count;
 }
 
+bool ConnectionPeriod::add_port(uint16_t port) {
+  if (std::ranges::count(recent_ports, port) > 0) {
+    return false;
+  }
+  std::shift_right(recent_ports.begin(), recent_ports.end(), 1);
+  recent_ports.front() = port;
+  return true;
+}
+
 void HostTracker::add_flow_start(const FlowStartRecord& start, bool has_tunnel_entropy) {
+  // A connection that idles longer than the flow timeout starts another flow with each heartbeat. Over TCP that flow
+  // has no SYN, and over UDP it has the same client port.
+  if (start.identity.is_midstream != 0) {
+    return;
+  }
   const uint32_t now_s = to_table_seconds(start.time_ns);
   const auto now_ms = static_cast<uint32_t>(start.time_ns / 1'000'000);
   auto& entry = periods_.find_or_insert(FlowKeys(start.identity, has_tunnel_entropy).get_service_key(), now_s,
@@ -91,8 +105,9 @@ void HostTracker::add_flow_start(const FlowStartRecord& start, bool has_tunnel_e
   if (std::abs(int64_t{now_s} - entry.start_s) > settings_.max_period_s) {
     period = {.last_start_ms = now_ms};
   }
+  const bool is_new_connection = start.identity.protocol != kUdp || period.add_port(start.identity.client_port);
   if (const auto interval_ms = static_cast<int32_t>(now_ms - period.last_start_ms);
-      entry.start_s != now_s && interval_ms >= kMinIntervalMs) {
+      is_new_connection && entry.start_s != now_s && interval_ms >= kMinIntervalMs) {
     period.add_interval(interval_ms);
   }
   period.last_start_ms = now_ms;
@@ -177,10 +192,11 @@ void HostTracker::save_state(ByteWriter& writer) const {
 void HostTracker::load_state(ByteReader& reader, uint8_t version) {
   clients_.load_state(reader, version);
   probes_.load_state(reader, version);
-  reader(periods_, domains_);
+  periods_.load_entries(reader, version >= 3 ? sizeof(ConnectionPeriod) : offsetof(ConnectionPeriod, recent_ports));
+  reader(domains_);
   // The snapshot may be from a pipeline version with other settings.
-  periods_.convert_lifetimes([this](uint32_t /*lifetime_s*/) { return get_period_lifetime(settings_); });
-  domains_.convert_lifetimes([this](uint32_t /*lifetime_s*/) { return settings_.window_s; });
+  periods_.update_entries([this](auto& entry) { entry.lifetime_s = get_period_lifetime(settings_); });
+  domains_.update_entries([this](auto& entry) { entry.lifetime_s = settings_.window_s; });
 }
 
 }  // namespace eagerpipe

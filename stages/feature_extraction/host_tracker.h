@@ -30,8 +30,12 @@ struct ConnectionPeriod {
   uint32_t mean_ms = 0;
   /// The mean absolute difference from mean_ms.
   uint32_t deviation_ms = 0;
+  /// The client ports of the latest UDP connections. Snapshots before version 3 end before it.
+  std::array<uint16_t, 4> recent_ports{};
 
   void add_interval(uint32_t interval_ms);
+  /// Returns false if `port` is already among recent_ports.
+  bool add_port(uint16_t port);
 };
 
 /// One stream's state across flows. A host is an address within its VLANs and tunnel, because address ranges overlap.

@@ -26,6 +26,7 @@ enum class Anomaly : uint8_t {
   kTcpUnverified,
   kLatePacket,
   kPossibleCut,
+  kTimeStep,
 };
 
 inline constexpr auto kAnomalyNames = std::to_array<std::string_view>({
@@ -47,6 +48,7 @@ inline constexpr auto kAnomalyNames = std::to_array<std::string_view>({
     "stream.unverified_overlap",
     "capture.late_packet",
     "capture.possible_cut",
+    "capture.time_step",
 });
 
 }  // namespace eagerpipe

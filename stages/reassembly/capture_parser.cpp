@@ -11,10 +11,12 @@ __extension__ using Int128 = __int128;
 
 enum OptionCode : uint16_t {
   kEndOfOptions = 0,
+  kPacketFlagsOption = 2,
   kPacketDropsOption = 4,
   kInterfaceDropsOption = 5,
   kSystemDropsOption = 7,
   kTimeResolutionOption = 9,
+  kFcsLengthOption = 13,
   kTimeOffsetOption = 14,
   /// A code for local use: an interface's packet_block_drop_count and reported_drop_count.
   kDropCountersOption = 0xe9d0
@@ -46,8 +48,10 @@ CaptureParser::Outcome CaptureParser::parse_other(CaptureFramer::Record record, 
     return Outcome::kUnknownInterface;
   }
   if (record.kind == Kind::kPcapHeader) {
-    // The upper bits of the link type describe the frame check sequence, which IP lengths exclude anyway.
-    interfaces_ = {Interface{.link_type = static_cast<uint16_t>(framer_.load<uint32_t>(bytes + 20))}};
+    // If bit 26 of the link type is set, its highest four bits count the frame check sequence's 16-bit words.
+    const auto link_field = framer_.load<uint32_t>(bytes + 20);
+    interfaces_ = {Interface{.link_type = static_cast<uint16_t>(link_field),
+                             .fcs_bytes = static_cast<uint8_t>((link_field >> 26 & 1) * (link_field >> 28) * 2)}};
     return Outcome::kMetadata;
   }
   if (record.kind == Kind::kPcapngSection) {
@@ -100,6 +104,9 @@ CaptureParser::Outcome CaptureParser::parse_interface_block(ByteView body) {
   const bool is_valid = read_options(body.subspan(8), [&](uint16_t code, ByteView value) {
     if (code == kTimeResolutionOption && value.size() == 1) {
       interface.time_resolution = value[0];
+    } else if (code == kFcsLengthOption && value.size() == 1) {
+      // The specification counts bits, but its example, and some writers, count bytes.
+      interface.fcs_bytes = value[0] < 8 ? value[0] : value[0] / 8;
     } else if (code == kTimeOffsetOption && value.size() == 8) {
       interface.time_offset_s = static_cast<int64_t>(framer_.load<uint64_t>(value.data()));
     }
@@ -107,15 +114,9 @@ CaptureParser::Outcome CaptureParser::parse_interface_block(ByteView body) {
   return is_valid ? Outcome::kMetadata : Outcome::kCorruptContents;
 }
 
-uint64_t CaptureParser::sum_drop_options(ByteView options, std::initializer_list<uint16_t> codes) const {
-  uint64_t sum = 0;
-  read_options(options, [&](uint16_t code, ByteView value) {
-    if (value.size() == 8 && std::ranges::count(codes, code) > 0) {
-      // Writers store -1 for an unknown count.
-      sum += std::max<int64_t>(static_cast<int64_t>(framer_.load<uint64_t>(value.data())), 0);
-    }
-  });
-  return sum;
+uint64_t CaptureParser::parse_drop_count(ByteView value) const {
+  // Writers store -1 for an unknown count.
+  return value.size() == 8 ? std::max<int64_t>(static_cast<int64_t>(framer_.load<uint64_t>(value.data())), 0) : 0;
 }
 
 void CaptureParser::report_drop_total(Interface& interface, uint64_t total) {
@@ -128,14 +129,16 @@ void CaptureParser::parse_statistics_block(ByteView body) {
   constexpr size_t kFixedBytes = 12;
   if (body.size() >= kFixedBytes && framer_.load<uint32_t>(body.data()) < interfaces_.size()) {
     Interface& interface = interfaces_[framer_.load<uint32_t>(body.data())];
-    const ByteView options = body.subspan(kFixedBytes);
-    read_options(options, [&](uint16_t code, ByteView value) {
-      if (code == kDropCountersOption && value.size() == 16) {
+    uint64_t drop_count = 0;
+    read_options(body.subspan(kFixedBytes), [&](uint16_t code, ByteView value) {
+      if (code == kInterfaceDropsOption || code == kSystemDropsOption) {
+        drop_count += parse_drop_count(value);
+      } else if (code == kDropCountersOption && value.size() == 16) {
         interface.packet_block_drop_count = framer_.load<uint64_t>(value.data());
         interface.reported_drop_count = framer_.load<uint64_t>(&value[8]);
       }
     });
-    report_drop_total(interface, sum_drop_options(options, {kInterfaceDropsOption, kSystemDropsOption}));
+    report_drop_total(interface, drop_count);
   }
 }
 
@@ -171,13 +174,19 @@ CaptureParser::Outcome CaptureParser::parse_packet_block(ByteView body, bool is_
   Interface& interface = interfaces_[index];
   packet.link_type = interface.link_type;
   packet.time_ns = interface.convert_to_ns(ticks);
+  packet.fcs_bytes = interface.fcs_bytes;
   if (is_obsolete_type) {
     const auto drop_count = framer_.load<uint16_t>(&body[2]);
     interface.packet_block_drop_count += drop_count == UINT16_MAX ? 0 : drop_count;
-  } else if (const ByteView options = body.subspan(kFixedBytes + round_up_to_word(packet.bytes.size()));
-             !options.empty()) {
-    interface.packet_block_drop_count += sum_drop_options(options, {kPacketDropsOption});
   }
+  read_options(body.subspan(kFixedBytes + round_up_to_word(packet.bytes.size())), [&](uint16_t code, ByteView value) {
+    if (code == kPacketDropsOption && !is_obsolete_type) {
+      interface.packet_block_drop_count += parse_drop_count(value);
+    } else if (code == kPacketFlagsOption && value.size() == 4) {
+      const uint8_t fcs_bytes = framer_.load<uint32_t>(value.data()) >> 5 & 0x0f;
+      packet.fcs_bytes = fcs_bytes > 0 ? fcs_bytes : interface.fcs_bytes;
+    }
+  });
   report_drop_total(interface, interface.packet_block_drop_count);
   return Outcome::kPacket;
 }
@@ -195,6 +204,7 @@ CaptureParser::Outcome CaptureParser::parse_simple_packet_block(ByteView body, C
   packet.bytes = body.subspan(4, std::min({size_t{packet.wire_bytes}, snapshot_length, body.size() - 4}));
   packet.link_type = interface.link_type;
   packet.time_ns = CapturedPacket::kNoTime;
+  packet.fcs_bytes = interface.fcs_bytes;
   return Outcome::kPacket;
 }
 

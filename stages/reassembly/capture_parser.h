@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <utility>
 #include <vector>
@@ -20,6 +21,8 @@ struct CapturedPacket {
   uint32_t wire_bytes = 0;
   uint16_t link_type = 0;
   int64_t time_ns = kNoTime;
+  /// The size of the frame check sequence that the file declares as the end of `wire_bytes`.
+  uint8_t fcs_bytes = 0;
 };
 
 /// Interprets whole pcap records and pcapng blocks, and keeps the current file's interfaces.
@@ -52,7 +55,7 @@ class CaptureParser {
     const ByteView bytes = record.subspan(framer_.get_pcap_record_header_bytes());
     return {bytes, std::max<uint32_t>(framer_.load<uint32_t>(&record[12]), bytes.size()),
             interfaces_.empty() ? uint16_t{UINT16_MAX} : interfaces_[0].link_type,
-            framer_.get_pcap_time_ns(record.data())};
+            framer_.get_pcap_time_ns(record.data()), interfaces_.empty() ? uint8_t{0} : interfaces_[0].fcs_bytes};
   }
 
   /// The packets that pcapng blocks have declared as dropped since the last call.
@@ -83,6 +86,17 @@ class CaptureParser {
     }
   }
 
+  /// What version 5 snapshots have added.
+  template <class Archive>
+  void save_fcs_sizes(Archive& archive) const {
+    std::ranges::for_each(interfaces_, [&](const Interface& interface) { archive(interface.fcs_bytes); });
+  }
+
+  template <class Archive>
+  void load_fcs_sizes(Archive& archive) {
+    std::ranges::for_each(interfaces_, [&](Interface& interface) { archive(interface.fcs_bytes); });
+  }
+
  private:
   struct Interface {
     int64_t time_offset_s = 0;
@@ -90,6 +104,7 @@ class CaptureParser {
     uint16_t link_type = 0;
     /// pcapng's if_tsresol: a tick is 10^-n seconds, or 2^-n if the high bit is set.
     uint8_t time_resolution = 6;
+    uint8_t fcs_bytes = 0;
     /// Packet blocks count drops since the previous packet, and statistics blocks count the same drops since the
     /// capture's start. The higher total is reported.
     uint64_t packet_block_drop_count = 0;
@@ -112,8 +127,8 @@ class CaptureParser {
   /// Calls `handle_option(code, value)` for each option. Returns false if one exceeds `options`.
   template <class Handler>
   bool read_options(ByteView options, Handler handle_option) const;
-  /// Sums the 64-bit options that have one of `codes`.
-  uint64_t sum_drop_options(ByteView options, std::initializer_list<uint16_t> codes) const;
+  /// Returns 0 for an unknown count, or if `value` is no 64-bit counter.
+  uint64_t parse_drop_count(ByteView value) const;
   void report_drop_total(Interface& interface, uint64_t total);
 
   uint64_t dropped_packet_count_ = 0;

@@ -323,6 +323,7 @@ void CaptureReader::save_extension(ByteWriter& writer) const {
   if (!get_framer().is_pcap()) {
     parser_.save_drop_counters(writer);
   }
+  parser_.save_fcs_sizes(writer);
 }
 
 void CaptureReader::load_extension(ByteReader& reader, uint8_t version) {
@@ -332,6 +333,9 @@ void CaptureReader::load_extension(ByteReader& reader, uint8_t version) {
   }
   if (version >= 4 ? !get_framer().is_pcap() : version >= 2) {
     parser_.load_drop_counters(reader);
+  }
+  if (version >= 5) {
+    parser_.load_fcs_sizes(reader);
   }
 }
 

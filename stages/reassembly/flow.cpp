@@ -139,6 +139,10 @@ void count_interval(FlowCounters& counters, int64_t time_ns, bool is_first_inter
 
 void Flow::count_packet(Direction direction, const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
   DirectionCounters& sent = counters.directions[direction];
+  sent.tcp_flags |= packet.tcp_flags;
+  if (origin.last_offset == counters.last_offset && sent.packet_count > 0) [[unlikely]] {
+    return;  // The record is an aggregate, of which an earlier packet was counted.
+  }
   const uint64_t earlier_count = sent.packet_count + counters.directions[get_opposite(direction)].packet_count;
   // A segment that has waited for its verdict splits an interval that is already counted.
   if (earlier_count > 0 && origin.last_offset >= counters.last_offset) {
@@ -165,7 +169,6 @@ void Flow::count_packet(Direction direction, const DecodedPacket& packet, const 
   sent.packet_count += origin.record_count;
   sent.byte_count += origin.wire_bytes;
   sent.packet_size_square_sum += size * origin.wire_bytes;
-  sent.tcp_flags |= packet.tcp_flags;
 }
 
 void Flow::count_payload_size(Direction direction, size_t size) {
@@ -252,6 +255,9 @@ void Flow::load(ByteReader& reader, uint8_t version) {
   if (version < 2) {
     networks = {key.network, key.network};
   }
+  if (version < 5) {
+    has_parallel_flow = 0;
+  }
   if (client_index > 1 || counters.start_ns < 0 || counters.end_ns < counters.start_ns ||
       counters.end_ns > kMaxTimeNs || static_cast<size_t>(tunnel_type) >= kTunnelTypeNames.size()) {
     throw FormatError("a flow's client index, times or tunnel type are out of range");
@@ -271,8 +277,8 @@ void Flow::load(ByteReader& reader, uint8_t version) {
   if (version < 4) {
     convert_released_directions(*this);
   } else if ((buffer_mask & kExtensionBit) != 0) {
-    ensure_extension().load(reader);
-    if (has_waiting_segments() && key.get_protocol() != kTcp) {
+    ensure_extension().load(reader, version);
+    if ((has_waiting_segments() || has_held_segments()) && key.get_protocol() != kTcp) {
       throw FormatError("a flow of another protocol has TCP segments");
     }
   }

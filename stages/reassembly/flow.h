@@ -26,8 +26,8 @@ struct FlowFields {
   uint8_t client_index = 0;
   uint8_t is_midstream = 0;
   uint8_t icmp_code = 0;
-  /// A packet other than the first arrived since the flow's timer was set.
-  uint8_t is_recently_used = 0;
+  /// Another flow has had this connection with other sequence numbers; see parallel_connection.h.
+  uint8_t has_parallel_flow = 0;
   uint8_t first_payload_count = 0;
   /// See FlowTable.
   uint8_t is_outside_group = 0;
@@ -66,6 +66,7 @@ struct Flow : FlowFields {
   bool has_candidates() const { return extension && !extension->candidates.empty(); }
   bool has_early_segments() const { return extension && !extension->early_segments.empty(); }
   bool has_waiting_segments() const { return has_candidates() || has_early_segments(); }
+  bool has_held_segments() const { return extension && !extension->held_segments.empty(); }
   size_t get_extension_bytes() const { return extension ? extension->get_state_bytes() : 0; }
 
   FlowExtension& ensure_extension() {

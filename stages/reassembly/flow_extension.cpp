@@ -52,8 +52,8 @@ size_t FlowExtension::get_state_bytes() const {
   constexpr size_t kCandidateOverheadBytes = 128;
   size_t size = leading_bytes[0].size() + leading_bytes[1].size() + unacknowledged_bytes[0].size() +
                 unacknowledged_bytes[1].size() + (large_sizes ? sizeof(LargeSizes) : 0) +
-                (syn_acknowledgment_number ? sizeof(uint32_t) : 0);
-  for (const auto* const segments : {&candidates, &early_segments}) {
+                (syn_acknowledgment_number ? sizeof(uint32_t) : 0) + (original_sequence_number ? sizeof(uint32_t) : 0);
+  for (const auto* const segments : {&candidates, &early_segments, &held_segments}) {
     for (const CandidateSegment& segment : *segments) {
       size += kCandidateOverheadBytes + segment.bytes.size();
     }
@@ -67,17 +67,22 @@ void FlowExtension::save(ByteWriter& writer) const {
   if (large_sizes) {
     writer.write(&*large_sizes, sizeof(LargeSizes));
   }
+  writer(held_segments, original_sequence_number);
 }
 
-void FlowExtension::load(ByteReader& reader) {
+void FlowExtension::load(ByteReader& reader, uint8_t version) {
   bool has_large_sizes = false;
   reader(candidates, early_segments, leading_bytes[0], leading_bytes[1], unacknowledged_bytes[0],
          unacknowledged_bytes[1], syn_acknowledgment_number, has_large_sizes);
   if (has_large_sizes) {
     reader.read(&large_sizes.emplace(), sizeof(LargeSizes));
   }
-  std::ranges::for_each(candidates, verify_candidate);
-  std::ranges::for_each(early_segments, verify_candidate);
+  if (version >= 5) {
+    reader(held_segments, original_sequence_number);
+  }
+  for (const auto* const segments : {&candidates, &early_segments, &held_segments}) {
+    std::ranges::for_each(*segments, verify_candidate);
+  }
 }
 
 }  // namespace eagerpipe

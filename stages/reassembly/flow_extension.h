@@ -43,6 +43,8 @@ struct FlowExtension {
   /// One direction's segments of the next connection. They wait while the other direction, which may lag in the
   /// capture, can still have packets of the current one.
   std::vector<CandidateSegment> early_segments;
+  /// All segments from one on that may start a parallel connection; see parallel_connection.h.
+  std::vector<CandidateSegment> held_segments;
   /// A direction's payload, while it is longer than its hash's partial block and shorter than the entropy sample.
   std::array<Bytes, 2> leading_bytes;
   /// The last bytes before a TCP direction's next one, until most of them are acknowledged.
@@ -50,12 +52,14 @@ struct FlowExtension {
   std::optional<LargeSizes> large_sizes;
   /// Of a SYN-ACK, while the capture has no segment of the client.
   std::optional<uint32_t> syn_acknowledgment_number;
+  /// The first_sequence_number of a flow that has started as a parallel one.
+  std::optional<uint32_t> original_sequence_number;
 
   /// A function of the contents alone, because eviction depends on it. 0 if it is empty.
   size_t get_state_bytes() const;
 
   void save(ByteWriter& writer) const;
-  void load(ByteReader& reader);
+  void load(ByteReader& reader, uint8_t version);
 };
 
 }  // namespace eagerpipe

@@ -3,6 +3,7 @@
 #include <optional>
 #include <tuple>
 
+#include "stages/reassembly/parallel_connection.h"
 #include "stages/reassembly/tcp_connection.h"
 #include "stages/reassembly/tcp_reassembler.h"
 
@@ -14,21 +15,44 @@ constexpr int kNeighborCount = 4;
 constexpr uint64_t kTunnelEntropyMask = uint64_t{0xff} << 32;
 
 /// The greatest one selects the flow.
-using Rank = std::tuple<bool, bool, bool, int64_t, uint64_t>;
+using Rank = std::tuple<bool, bool, bool, bool, int64_t, uint64_t>;
+
+/// Whether `packet`, which has the numbers of `flow` but other identifiers, has taken another path. Otherwise it starts
+/// a mirrored copy of the connection, or it is of another network's connection with the same numbers.
+bool has_changed_path(const Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns) {
+  if (packet.protocol != kTcp) {
+    return false;
+  }
+  if ((packet.tcp_flags & (kSyn | kAck)) == kSyn) {  // It must be a retransmission.
+    return time_ns - flow.counters.end_ns >= kMaxCopyDelayNs &&
+           (flow.counters.directions[direction].tcp_flags & kAck) == 0;
+  }
+  const int64_t distance = get_distance(flow, direction, packet.sequence_number);
+  const bool repeats_start = flow.is_midstream != 0 && packet.payload.get_size() > 0 && distance < 0 &&
+                             packet.sequence_number == flow.tcp[direction].base_sequence;
+  // One number that is only near can be chance.
+  const bool has_two_numbers = (packet.tcp_flags & kAck) != 0 && packet.acknowledgment_number != 0;
+  return !repeats_start && (has_two_numbers || distance == 0) &&
+         !TcpReassembler::has_conflicting_payload(flow, direction, packet);
+}
 
 /// Returns nothing if `packet` cannot belong to `flow`.
-std::optional<Rank> rank_flow(const Flow& flow, uint64_t network, uint8_t source_index, const DecodedPacket& packet) {
+std::optional<Rank> rank_flow(const Flow& flow, uint64_t network, uint8_t source_index, const DecodedPacket& packet,
+                              int64_t time_ns) {
   const Direction direction = flow.get_direction(source_index);
-  const uint64_t distance =
-      packet.protocol == kTcp ? TcpReassembler::get_sequence_distance(flow, direction, packet) : 0;
-  const bool is_in_sequence = distance <= kMaxSequenceDistance;
+  uint64_t distance = packet.protocol == kTcp ? TcpReassembler::get_sequence_distance(flow, direction, packet) : 0;
   const uint64_t difference = flow.networks[source_index] ^ network;
   const bool is_same_network = (difference & ~(packet.has_tunnel_entropy ? kTunnelEntropyMask : 0)) == 0;
-  const bool is_first_reply = flow.counters.directions[direction].packet_count == 0 && is_in_sequence;
-  if (!is_same_network && !is_first_reply) {
+  const bool is_first_reply = !flow.has_packets(direction);
+  if (!is_same_network &&
+      (distance > kMaxSequenceDistance || !(is_first_reply || has_changed_path(flow, direction, packet, time_ns)))) {
     return std::nullopt;
   }
-  return Rank{is_in_sequence, is_same_network, difference == 0, -static_cast<int64_t>(distance), flow.serial_number};
+  if (flow.has_held_segments()) {
+    distance = std::min(distance, get_held_distance(flow, source_index, packet));
+  }
+  return Rank{distance <= kMaxSequenceDistance, is_same_network,   difference == 0, is_first_reply && !is_same_network,
+              -static_cast<int64_t>(distance),  flow.serial_number};
 }
 
 using DirectionKey = FlowTable::DirectionKey;
@@ -62,11 +86,12 @@ void visit_direction_keys(const Flow& flow, Handler handle_key) {
 
 }  // namespace
 
-Flow* FlowTable::select_flow(Flow* first, const FlowKey& key, uint8_t source_index, const DecodedPacket& packet) const {
+Flow* FlowTable::select_flow(Flow* first, const FlowKey& key, uint8_t source_index, const DecodedPacket& packet,
+                             int64_t time_ns) const {
   Flow* best_flow = nullptr;
   std::optional<Rank> best_rank;
   const auto consider_flow = [&](Flow* flow) {
-    if (const auto rank = rank_flow(*flow, key.network, source_index, packet);
+    if (const auto rank = rank_flow(*flow, key.network, source_index, packet, time_ns);
         rank > best_rank && flow->key.has_same_endpoints(key)) {
       best_flow = flow;
       best_rank = rank;

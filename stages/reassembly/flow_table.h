@@ -11,8 +11,9 @@ namespace eagerpipe {
 /// Finds a packet's flow; it does not own the flows.
 ///
 /// VLAN and tunnel identifiers keep connections with equal endpoints apart, but the two directions of one connection
-/// can have different ones. So flows with equal endpoints form a group, within which identifiers and sequence numbers
-/// select one. The selection does not depend on the order of the group, which a snapshot does not keep.
+/// can have different ones, and those of a direction change with its path. So flows with equal endpoints form a group,
+/// within which identifiers and sequence numbers select one. The selection does not depend on the order of the group,
+/// which a snapshot does not keep.
 class FlowTable {
  public:
   /// Orders the directions of the flows outside groups: the endpoints and the identifiers, the source index, which
@@ -20,14 +21,14 @@ class FlowTable {
   using DirectionKey = std::tuple<std::array<uint64_t, 6>, uint8_t, uint8_t, uint32_t, uint64_t>;
 
   /// Endpoint `source_index` of `key` sent `packet`. Returns null if it belongs to no flow.
-  Flow* find(const FlowKey& key, uint8_t source_index, const DecodedPacket& packet) const {
+  Flow* find(const FlowKey& key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns) const {
     const auto position = groups_.find(key);
     Flow* const first = position == groups_.end() ? nullptr : *position;
     if (first != nullptr && first->next_in_group == nullptr && first->networks[source_index] == key.network &&
         !outside_groups_) [[likely]] {
       return first;
     }
-    return first == nullptr && !outside_groups_ ? nullptr : select_flow(first, key, source_index, packet);
+    return first == nullptr && !outside_groups_ ? nullptr : select_flow(first, key, source_index, packet, time_ns);
   }
 
   /// Returns false if `flow` can be in no group and another such flow has its endpoints and serial number.
@@ -109,7 +110,8 @@ class FlowTable {
     bool operator()(const Flow* left, const Flow* right) const { return left == right || (*this)(left, right->key); }
   };
 
-  Flow* select_flow(Flow* first, const FlowKey& key, uint8_t source_index, const DecodedPacket& packet) const;
+  Flow* select_flow(Flow* first, const FlowKey& key, uint8_t source_index, const DecodedPacket& packet,
+                    int64_t time_ns) const;
 
   /// The first flow of each group.
   absl::flat_hash_set<Flow*, KeyHash, KeyEqual> groups_;

@@ -5,6 +5,8 @@
 
 #include <xxhash.h>
 
+#include "stages/reassembly/flow_eviction.h"
+#include "stages/reassembly/parallel_connection.h"
 #include "stages/reassembly/server_ports.h"
 #include "stages/reassembly/tcp_connection.h"
 
@@ -18,6 +20,10 @@ constexpr uint64_t kUpdateIntervalNs = 60 * kSecondNs;
 constexpr size_t kMaxCandidateCount = 16;
 /// Bounds the time for each early segment.
 constexpr size_t kMaxEarlySegmentCount = 1024;
+/// Above twice the segments that a fast sender has within a firewall.
+constexpr size_t kMaxHeldSegmentCount = 256;
+/// Both copies of a SYN are retransmitted within this time.
+constexpr int64_t kMaxHoldNs = 5 * kSecondNs;
 /// After this much input without a packet of its own, a flow has probably left the L2 cache.
 constexpr uint64_t kColdFlowInputBytes = 512U << 10;
 
@@ -64,47 +70,157 @@ void FlowTracker::change_flow(Flow& flow, Change change) {
 }
 
 void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
-  const auto ports = get_key_ports(packet);
-  const uint8_t source_index = get_source_index(packet, ports);
-  const FlowKey key = make_flow_key(packet, ports, source_index);
   // Its flow may have been reported as idle.
   if (context_.get_time_ns() - time_ns >= kCaptureReorderingNs && timeout_clock_ns_ > 0 &&
       time_ns < context_.convert_clock_to_time(timeout_clock_ns_)) [[unlikely]] {
     context_.count_anomaly(Anomaly::kLatePacket);
   }
+  dispatch_packet(packet, origin, time_ns);
+  limit_early_segments();
+  while (get_flow_bytes() > context_.get_settings().get_max_flow_bytes()) [[unlikely]] {
+    evict_flows();
+  }
+}
 
-  Flow* const found = flows_.find(key, source_index, packet);
-  Flow& flow = found == nullptr ? create_flow(key, source_index, packet, time_ns) : *found;
-  flow.is_recently_used = found == nullptr ? 0 : 1;
+void FlowTracker::dispatch_packet(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
+  const auto ports = get_key_ports(packet);
+  const uint8_t source_index = get_source_index(packet, ports);
+  const FlowKey key = make_flow_key(packet, ports, source_index);
+  Flow* found = flows_.find(key, source_index, packet, time_ns);
+  if (found != nullptr && packet.protocol == kTcp &&
+      (!is_ordinary_segment(*found, found->get_direction(source_index), packet) || found->has_held_segments()))
+      [[unlikely]] {
+    if (hold_segment(*found, source_index, packet, origin, time_ns)) {
+      return;
+    }
+    // Restarting one of two parallel flows would leave the next connection's copy to chance.
+    if (found->has_parallel_flow != 0 && (packet.tcp_flags & (kSyn | kAck)) == kSyn && found->is_closed() &&
+        !is_earlier_copy_of_syn(*found, found->get_direction(source_index), packet, time_ns)) {
+      found = nullptr;
+    }
+  }
+  Flow& flow = found == nullptr ? create_flow(key, source_index, packet, time_ns, packet.sequence_number) : *found;
   const bool is_cold = found != nullptr && origin.last_offset - flow.counters.last_offset >= kColdFlowInputBytes;
   cold_packet_permille_ += (is_cold ? 31 : 0) - cold_packet_permille_ / 32;
-  change_flow(flow, [&] {
-    const Direction direction = flow.get_direction(source_index);
-    if ((flow.has_waiting_segments() ||
-         classify_segment(flow, direction, packet) != SegmentClass::kCurrentConnection) &&
-        !is_earlier_copy_of_syn(flow, direction, packet, time_ns)) [[unlikely]] {
-      add_disputed_segment(flow, source_index, packet, origin, time_ns);
-    } else {
-      track_packet(flow, source_index, packet, origin, time_ns);
-    }
-  });
+  change_flow(flow, [&] { add_to_flow(flow, source_index, packet, origin, time_ns); });
   if (flow.last_packet_clock_ns - flow.last_update_clock_ns >= kUpdateIntervalNs && !flow.is_closed() &&
       !flow.has_waiting_segments()) [[unlikely]] {
     flow.last_update_clock_ns = flow.last_packet_clock_ns;
     context_.emit(FlowUpdateRecord{summarize(flow, FlowEndReason::kNone)}, flow.get_record_tail());
   }
-  limit_early_segments();
-  while (get_flow_bytes() > context_.get_settings().get_max_flow_bytes()) [[unlikely]] {
-    evict_flow();
+}
+
+void FlowTracker::add_to_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, const PacketOrigin& origin,
+                              int64_t time_ns) {
+  const Direction direction = flow.get_direction(source_index);
+  if ((flow.has_waiting_segments() || classify_segment(flow, direction, packet) != SegmentClass::kCurrentConnection) &&
+      !is_earlier_copy_of_syn(flow, direction, packet, time_ns)) [[unlikely]] {
+    add_disputed_segment(flow, source_index, packet, origin, time_ns);
+  } else {
+    track_packet(flow, source_index, packet, origin, time_ns);
   }
 }
 
-bool FlowTracker::continues_connection(const DecodedPacket& packet) const {
+bool FlowTracker::hold_segment(Flow& flow, uint8_t source_index, const DecodedPacket& packet,
+                               const PacketOrigin& origin, int64_t time_ns) {
+  if (flow.has_held_segments()) {
+    const std::vector<CandidateSegment>& segments = flow.extension->held_segments;
+    if (std::abs(time_ns - segments.front().time_ns) >= kMaxHoldNs || segments.size() >= kMaxHeldSegmentCount ||
+        !can_hold_segments(flow)) {
+      release_held_segments(flow);
+    }
+  }
+  if (!flow.has_held_segments() &&
+      !(may_start_parallel_connection(flow, flow.get_direction(source_index), packet, time_ns) &&
+        can_hold_segments(flow))) {
+    return false;
+  }
+  change_flow(flow, [&] {
+    flow.last_packet_clock_ns = context_.get_clock_ns();
+    flow.ensure_extension().held_segments.push_back(
+        CandidateSegment::copy_packet(packet, source_index, origin, time_ns));
+  });
+  if (has_parallel_connection(flow)) {
+    start_parallel_flow(flow);
+  }
+  return true;
+}
+
+bool FlowTracker::can_hold_segments(const Flow& flow) const {
+  const ReassemblySettings& settings = context_.get_settings();
+  return flow.get_extension_bytes() <= settings.get_max_held_bytes() && extension_bytes_ < settings.max_state_bytes / 8;
+}
+
+void FlowTracker::release_held_segments(Flow& flow) {
+  change_flow(flow, [&] {
+    const uint64_t last_packet_clock_ns = flow.last_packet_clock_ns;
+    for (const CandidateSegment& segment : std::exchange(flow.extension->held_segments, {})) {
+      add_to_flow(flow, segment.source_index, segment.decode_segment(), segment.origin, segment.time_ns);
+    }
+    flow.last_packet_clock_ns = last_packet_clock_ns;
+    flow.last_update_clock_ns = std::min(flow.last_update_clock_ns, last_packet_clock_ns);
+  });
+}
+
+void FlowTracker::start_parallel_flow(Flow& flow) {
+  std::vector<CandidateSegment> segments;
+  change_flow(flow, [&] { segments = std::exchange(flow.extension->held_segments, {}); });
+  flow.has_parallel_flow = 1;
+  const CandidateSegment& first = segments.front();
+  const DecodedPacket packet = first.decode_segment();
+  // Decode reports the events of flows with equal first numbers once.
+  const uint32_t first_sequence_number =
+      std::abs(first.time_ns - flow.counters.start_ns) < kMaxCopyDelayNs
+          ? get_original_sequence_number(flow, flow.get_direction(first.source_index))
+          : packet.sequence_number;
+  // If only the server's numbers are translated, `flow` has both copies of the SYN.
+  const bool shares_syn = (flow.counters.directions[kToServer].tcp_flags & kSyn) != 0 &&
+                          answers_own_syn(flow, flow.get_direction(first.source_index), packet);
+  const uint32_t client_base_sequence = flow.tcp[kToServer].base_sequence;
+  // This can evict `flow`.
+  Flow& parallel = create_flow({flow.key.addresses, flow.key.transport, get_key_network(packet)}, first.source_index,
+                               packet, first.time_ns, first_sequence_number);
+  parallel.has_parallel_flow = 1;
+  change_flow(parallel, [&] {
+    parallel.ensure_extension().original_sequence_number = first_sequence_number;
+    if (shares_syn) {
+      parallel.tcp[kToServer] = {.base_sequence = client_base_sequence, .is_started = 1};
+      parallel.counters.directions[kToServer].tcp_flags = kSyn;
+    }
+    track_packet(parallel, first.source_index, packet, first.origin, first.time_ns);
+  });
+  for (const CandidateSegment& segment : std::span(segments).subspan(1)) {
+    dispatch_packet(segment.decode_segment(), segment.origin, segment.time_ns);
+  }
+}
+
+const Flow* FlowTracker::find_open_connection(const DecodedPacket& packet, Direction& direction) const {
   const auto ports = get_key_ports(packet);
   const uint8_t source_index = get_source_index(packet, ports);
-  const Flow* const flow = flows_.find(make_flow_key(packet, ports, source_index), source_index, packet);
-  return flow != nullptr && packet.protocol == kTcp && packet.payload.get_size() > 0 && !flow->is_closed() &&
-         get_distance(*flow, flow->get_direction(source_index), packet.sequence_number) == 0;
+  const Flow* const flow =
+      flows_.find(make_flow_key(packet, ports, source_index), source_index, packet, context_.get_time_ns());
+  if (flow == nullptr || packet.protocol != kTcp || flow->is_closed()) {
+    return nullptr;
+  }
+  direction = flow->get_direction(source_index);
+  return get_distance(*flow, direction, packet.sequence_number) == 0 ? flow : nullptr;
+}
+
+bool FlowTracker::continues_connection(const DecodedPacket& packet) const {
+  Direction direction{};
+  return packet.payload.get_size() > 0 && find_open_connection(packet, direction) != nullptr;
+}
+
+bool FlowTracker::acknowledges_recent_data(const DecodedPacket& packet) const {
+  Direction direction{};
+  const Flow* const flow = find_open_connection(packet, direction);
+  if (flow == nullptr || !flow->extension || (packet.tcp_flags & kAck) == 0 ||
+      context_.get_clock_ns() - flow->last_packet_clock_ns >= kSecondNs) {
+    return false;
+  }
+  const Direction sender = get_opposite(direction);
+  return !flow->extension->unacknowledged_bytes[sender].empty() &&
+         get_distance(*flow, sender, packet.acknowledgment_number) == 0;
 }
 
 template <class Predicate>
@@ -269,7 +385,8 @@ void FlowTracker::resolve_earlier_segments(Flow& flow, const std::vector<Candida
     const auto index = static_cast<uint32_t>(timers_.size() + free_indexes_.size() + 1);
     Flow earlier{
         {.key = {flow.key.addresses, flow.key.transport, get_key_network(first.decode_segment())}, .index = index}};
-    start_flow(earlier, first.source_index, first.decode_segment(), first.time_ns);
+    start_flow(earlier, first.source_index, first.decode_segment(), first.time_ns,
+               first.decode_segment().sequence_number);
     for (const CandidateSegment& segment : std::span(segments.begin(), own_start)) {
       add_disputed_segment(earlier, segment.source_index, segment.decode_segment(), segment.origin, segment.time_ns);
     }
@@ -312,7 +429,7 @@ void FlowTracker::restart_flow(Flow& flow, uint8_t source_index, const DecodedPa
   emit_flow_end(flow, FlowEndReason::kTcpReuse);
   const FlowKey key{flow.key.addresses, flow.key.transport, get_key_network(packet)};
   flow = Flow{{.key = key, .index = flow.index, .is_outside_group = flow.is_outside_group}, flow.next_in_group};
-  start_flow(flow, source_index, packet, time_ns);
+  start_flow(flow, source_index, packet, time_ns, packet.sequence_number);
 }
 
 void FlowTracker::track_packet(Flow& flow, uint8_t source_index, const DecodedPacket& packet,
@@ -328,13 +445,14 @@ void FlowTracker::track_packet(Flow& flow, uint8_t source_index, const DecodedPa
     tcp_.add_segment(flow, direction, packet, time_ns, idle_ns);
     tcp_.skip_lost_bytes(flow);
   } else {
-    add_datagram(flow, direction, packet.payload, time_ns);
+    add_datagram(flow, direction, packet, time_ns);
   }
 }
 
-Flow& FlowTracker::create_flow(const FlowKey& key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns) {
+Flow& FlowTracker::create_flow(FlowKey key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns,
+                               uint32_t first_sequence_number) {
   while (get_flow_bytes() + kFlowStateBytes > context_.get_settings().get_max_flow_bytes()) {
-    evict_flow();
+    evict_flows();
   }
   auto owner = std::make_unique_for_overwrite<Flow>();
   Flow& flow = *owner;
@@ -345,13 +463,14 @@ Flow& FlowTracker::create_flow(const FlowKey& key, uint8_t source_index, const D
     flow.index = free_indexes_.back();
     free_indexes_.pop_back();
   }
-  start_flow(flow, source_index, packet, time_ns);
+  start_flow(flow, source_index, packet, time_ns, first_sequence_number);
   flows_.insert(flow);
   set_timer(std::move(owner));
   return flow;
 }
 
-void FlowTracker::start_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns) {
+void FlowTracker::start_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns,
+                             uint32_t first_sequence_number) {
   flow.last_packet_clock_ns = flow.last_update_clock_ns = context_.get_clock_ns();
   flow.serial_number = started_flow_count_++;
   flow.networks = {flow.key.network, flow.key.network};
@@ -362,11 +481,12 @@ void FlowTracker::start_flow(Flow& flow, uint8_t source_index, const DecodedPack
   flow.icmp_code = static_cast<uint8_t>(packet.destination_port);
   flow.counters.start_ns = flow.counters.end_ns = time_ns;
   flow.counters.first_offset = UINT64_MAX;
-  context_.emit(FlowStartRecord{time_ns, flow.index, packet.sequence_number, flow.get_identity(first_flow_id_)},
+  context_.emit(FlowStartRecord{time_ns, flow.index, first_sequence_number, flow.get_identity(first_flow_id_)},
                 to_bytes(packet.has_tunnel_entropy ? "\1" : ""));
 }
 
-void FlowTracker::add_datagram(Flow& flow, Direction direction, PacketBytes payload, int64_t time_ns) {
+void FlowTracker::add_datagram(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns) {
+  const PacketBytes payload = packet.payload;
   DirectionCounters& sent = flow.counters.directions[direction];
   flow.count_payload_size(direction, payload.get_size());
   sent.gap_bytes += payload.get_missing_bytes();
@@ -375,7 +495,7 @@ void FlowTracker::add_datagram(Flow& flow, Direction direction, PacketBytes payl
   }
   if (context_.get_settings().forwards_all_payload ||
       is_datagram_decodable(payload.get_captured(), sent.packet_count)) {
-    emit_payload(flow, direction, payload.get_captured(), time_ns, context_);
+    emit_payload({time_ns, flow.index, direction, 0, packet.get_ip_identification()}, payload.get_captured(), context_);
   }
   flow.count_payload(direction, payload.get_captured(), context_);
 }
@@ -405,6 +525,9 @@ void FlowTracker::emit_flow_end(Flow& flow, FlowEndReason reason) {
 }
 
 void FlowTracker::remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason) {
+  if (flow->has_held_segments()) [[unlikely]] {
+    release_held_segments(*flow);
+  }
   if (flow->has_waiting_segments()) [[unlikely]] {
     change_flow(*flow, [&] { resolve_waiting_segments(*flow); });
   }
@@ -419,15 +542,32 @@ void FlowTracker::remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason) 
   }
 }
 
-/// The second-chance policy: a flood of one-packet flows evicts its own flows, not the active ones.
-void FlowTracker::evict_flow() {
-  std::unique_ptr<Flow> flow = pop_timer();
-  while (flow->is_recently_used != 0 && get_deadline_ns(*flow) > context_.get_clock_ns()) {
-    set_timer(std::move(flow));
-    flow = pop_timer();
+void FlowTracker::evict_flows() {
+  constexpr size_t kPrefetchDistance = 8;
+  // One scan of all flows frees a share of them, so it costs a constant time for each.
+  const size_t evicted_count = timers_.size() / 16 + 1;
+  std::vector<std::pair<EvictionRank, uint32_t>> ranks;
+  ranks.reserve(timers_.size());
+  for (uint32_t index = 0; index < timers_.size(); ++index) {
+    prefetch_eviction_rank(*timers_[std::min(index + kPrefetchDistance, timers_.size() - 1)].flow);
+    const Flow& flow = *timers_[index].flow;
+    const bool is_among_newest = started_flow_count_ - flow.serial_number <= timers_.size() / 8;
+    ranks.emplace_back(get_eviction_rank(flow, context_.get_clock_ns(), is_among_newest), index);
   }
-  context_.count_anomaly(Anomaly::kFlowEvicted);
-  remove_flow(std::move(flow), FlowEndReason::kForced);
+  const std::span victims = std::span(ranks).first(evicted_count);
+  std::ranges::nth_element(ranks, ranks.begin() + static_cast<ptrdiff_t>(evicted_count - 1));
+  std::ranges::sort(victims);
+  std::vector<std::unique_ptr<Flow>> flows;
+  for (const auto& [rank, index] : victims) {
+    flows.push_back(std::move(timers_[index].flow));
+  }
+  const auto kept_end = std::remove_if(timers_.begin(), timers_.end(), [](const Timer& timer) { return !timer.flow; });
+  std::make_heap(timers_.begin(), kept_end, std::greater());
+  context_.count_anomaly(Anomaly::kFlowEvicted, evicted_count);
+  for (std::unique_ptr<Flow>& flow : flows) {
+    timers_.pop_back();  // One at a time, because the free indexes are derived from the number of timers.
+    remove_flow(std::move(flow), FlowEndReason::kForced);
+  }
 }
 
 bool FlowTracker::shut_down_flow() {
@@ -448,7 +588,6 @@ uint64_t FlowTracker::get_deadline_ns(const Flow& flow) const {
 }
 
 void FlowTracker::set_timer(std::unique_ptr<Flow> flow) {
-  flow->is_recently_used = 0;
   const uint64_t clock_ns = std::min(get_deadline_ns(*flow), context_.get_clock_ns() + kClosedTimeoutNs);
   timers_.push_back({clock_ns, timer_count_++, std::move(flow)});
   std::push_heap(timers_.begin(), timers_.end(), std::greater());
@@ -469,6 +608,9 @@ std::unique_ptr<Flow> FlowTracker::pop_timer() {
 
 void FlowTracker::fire_timer() {
   std::unique_ptr<Flow> flow = pop_timer();
+  if (flow->has_held_segments() && context_.get_clock_ns() - flow->last_packet_clock_ns >= kMaxHoldNs) [[unlikely]] {
+    release_held_segments(*flow);
+  }
   while (flow->has_early_segments() &&
          context_.get_clock_ns() >= std::min(get_deadline_ns(*flow), flow->last_packet_clock_ns + kMaxDirectionLagNs))
       [[unlikely]] {

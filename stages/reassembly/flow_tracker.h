@@ -30,6 +30,9 @@ class FlowTracker {
   /// Whether `packet` has the next bytes of an open TCP flow.
   bool continues_connection(const DecodedPacket& packet) const;
 
+  /// Whether `packet` acknowledges the last bytes of a TCP flow that has had a packet within the last second.
+  bool acknowledges_recent_data(const DecodedPacket& packet) const;
+
   /// Ends the flows that timed out.
   void expire() {
     while (!timers_.empty() && timers_.front().clock_ns <= context_.get_clock_ns()) [[unlikely]] {
@@ -71,6 +74,25 @@ class FlowTracker {
   template <class Change>
   void change_flow(Flow& flow, Change change);
 
+  /// Returns the open TCP flow whose next sequence number `packet` has, or null. Sets the packet's `direction`.
+  const Flow* find_open_connection(const DecodedPacket& packet, Direction& direction) const;
+
+  /// Finds or creates the flow of `packet`, and holds the packet or adds it.
+  [[gnu::always_inline]] inline void dispatch_packet(const DecodedPacket& packet, const PacketOrigin& origin,
+                                                     int64_t time_ns);
+  [[gnu::always_inline]] inline void add_to_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet,
+                                                 const PacketOrigin& origin, int64_t time_ns);
+
+  /// Returns false, for the caller to add the segment, unless it must wait; see parallel_connection.h. After true,
+  /// `flow` may have been evicted.
+  [[gnu::noinline]] bool hold_segment(Flow& flow, uint8_t source_index, const DecodedPacket& packet,
+                                      const PacketOrigin& origin, int64_t time_ns);
+  bool can_hold_segments(const Flow& flow) const;
+  /// Adds the held segments to `flow`, as if they had not waited.
+  void release_held_segments(Flow& flow);
+  /// Starts a flow with the first held segment of `flow`, and dispatches the others.
+  [[gnu::noinline]] void start_parallel_flow(Flow& flow);
+
   /// Handles a TCP segment that contradicts `flow`, or that follows one which did.
   void add_disputed_segment(Flow& flow, uint8_t source_index, const DecodedPacket& packet, const PacketOrigin& origin,
                             int64_t time_ns);
@@ -95,15 +117,18 @@ class FlowTracker {
   void track_packet(Flow& flow, uint8_t source_index, const DecodedPacket& packet, const PacketOrigin& origin,
                     int64_t time_ns);
 
-  Flow& create_flow(const FlowKey& key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns);
+  Flow& create_flow(FlowKey key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns,
+                    uint32_t first_sequence_number);
 
   /// Fills in a flow that has only its key, its index and its position in flows_.
-  void start_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns);
-  void add_datagram(Flow& flow, Direction direction, PacketBytes payload, int64_t time_ns);
+  void start_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns,
+                  uint32_t first_sequence_number);
+  void add_datagram(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns);
   FlowSummary summarize(Flow& flow, FlowEndReason reason) const;
   void emit_flow_end(Flow& flow, FlowEndReason reason);
   void remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason);
-  void evict_flow();
+  /// Ends a sixteenth of the flows, in the order of flow_eviction.h.
+  void evict_flows();
 
   uint64_t get_deadline_ns(const Flow& flow) const;
   void set_timer(std::unique_ptr<Flow> flow);

@@ -13,8 +13,9 @@ constexpr uint64_t kMinWrapBytes = uint64_t{65'536} * (16 + 20);
 /// Returns nothing if the datagram has no checksum that can be verified.
 std::optional<bool> verify_datagram(const DecodedPacket& fragment, const FragmentTable::Datagram& datagram) {
   const size_t index = fragment.protocol == kTcp ? 16 : 6;
-  if ((fragment.protocol != kTcp && fragment.protocol != kUdp) || datagram.captured.size() != datagram.size ||
-      datagram.size < index + 2 || load_native<uint16_t>(&datagram.captured[index]) == 0) {
+  if (fragment.fragment_kind != FragmentKind::kIp || (fragment.protocol != kTcp && fragment.protocol != kUdp) ||
+      datagram.captured.size() != datagram.size || datagram.size < index + 2 ||
+      load_native<uint16_t>(&datagram.captured[index]) == 0) {
     return std::nullopt;
   }
   return has_valid_checksum(fragment, datagram.captured);
@@ -53,11 +54,18 @@ FragmentTable::Datagram FragmentTable::FragmentSet::concatenate() const {
   return datagram;
 }
 
-std::optional<FragmentTable::Datagram> FragmentTable::add(const DecodedPacket& fragment, const PacketOrigin& origin,
+std::optional<FragmentTable::Datagram> FragmentTable::add(DecodedPacket fragment, const PacketOrigin& origin,
                                                           StreamContext& context) {
-  const FlowKey key = make_flow_key(fragment, std::bit_cast<std::array<uint16_t, 2>>(fragment.fragment_id), 0);
+  FlowKey key = make_flow_key(fragment, std::bit_cast<std::array<uint16_t, 2>>(fragment.fragment_id), 0);
+  key.transport |= uint64_t{static_cast<uint8_t>(fragment.fragment_kind)} << 40;
   auto position = entries_.end();
   Entry entry = take_entry(key, position, context);
+  if (fragment.fragment_kind == FragmentKind::kWireless) {
+    // These are sent in order, and all but the last have one size.
+    const auto& earlier = entry.all.fragments.get_segments();
+    const size_t size = earlier.empty() ? fragment.payload.get_size() : earlier.begin()->second.size;
+    fragment.fragment_offset = static_cast<uint16_t>(fragment.fragment_offset * size);
+  }
   const bool has_paused = context.get_clock_ns() - entry.last_clock_ns >= kMinInterruptionNs;
   if (has_paused || entry.later_datagram_count > 0) {
     entry.recent = {};

@@ -11,7 +11,8 @@
 
 namespace eagerpipe {
 
-/// Reassembles IPv4 and IPv6 fragments. The oldest datagram is dropped first, by timeout or at the state limit.
+/// Reassembles the fragments of each FragmentKind. The oldest datagram is dropped first, by timeout or at the state
+/// limit.
 ///
 /// A sender reuses an identification long before the timeout (RFC 4963), so the fragments that are left of an earlier
 /// datagram must not be joined to a later one.
@@ -25,7 +26,7 @@ class FragmentTable {
   };
 
   /// Returns the datagram's payload if `fragment` completes it.
-  std::optional<Datagram> add(const DecodedPacket& fragment, const PacketOrigin& origin, StreamContext& context);
+  std::optional<Datagram> add(DecodedPacket fragment, const PacketOrigin& origin, StreamContext& context);
 
   /// Drops the datagrams whose deadline is at or before `clock_ns`.
   void expire(uint64_t clock_ns, StreamContext& context) {
@@ -55,7 +56,7 @@ class FragmentTable {
   };
 
   struct Entry {
-    /// The ports hold the fragment identification.
+    /// The ports hold the fragment identification, and the protocol's high byte the FragmentKind.
     FlowKey key;
     uint64_t deadline_ns = 0;
     /// StreamContext's clock at the last fragment.

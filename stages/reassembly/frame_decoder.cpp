@@ -50,7 +50,7 @@ bool is_vlan_tag(uint16_t type) {
          type == kEtherQinq9300;
 }
 
-NextLayer parse_header(uint16_t type, PacketBytes bytes, const DecodedPacket& packet);
+NextLayer parse_header(uint16_t type, PacketBytes bytes);
 
 /// Weighs the evidence that `bytes` are an IP packet; 0 if there is none.
 int score_ip_packet(PacketBytes bytes) {
@@ -85,7 +85,7 @@ int score_ethernet_frame(PacketBytes bytes) {
     return payload[0] >> 4 == (type == kEtherIpv4 ? 4 : 6) ? kKnownTypeScore + score_ip_packet(payload) : 0;
   }
   const bool is_known = type == kEtherArp || type == kEtherPppoe || type == kEtherMpls || type == kEtherMplsMulticast ||
-                        parse_header(type, payload, {}).header_bytes > 0;
+                        parse_header(type, payload).header_bytes > 0;
   return is_known ? kKnownTypeScore : 0;
 }
 
@@ -120,41 +120,19 @@ NextLayer skip_tag(PacketBytes bytes, size_t size) {
   return {has_bytes(bytes, size + 2) ? load16(bytes, size) : uint16_t{kEtherUnknown}, size + 2};
 }
 
-/// Only a data frame without encryption or aggregation has an LLC header next.
-NextLayer parse_frame_control(uint8_t type, uint8_t flags, bool is_padded) {
-  const bool has_qos = (type & 0x80) != 0;
-  const size_t qos_index = (flags & 3) == 3 ? 30 : 24;
-  const size_t header_bytes = qos_index + (has_qos ? 2 : 0) + (has_qos && (flags & 0x80) != 0 ? 4 : 0);
-  if ((type & 0x4f) != 0x08 || (flags & 0x40) != 0) {
-    return {};
-  }
-  return {kEtherLlc, is_padded ? round_up_to_word(header_bytes) : header_bytes};
-}
-
-NextLayer parse_wireless(PacketBytes bytes, const DecodedPacket& packet) {
-  const NextLayer next = parse_frame_control(bytes[0], bytes[1], packet.has_padded_wireless_header);
-  const bool has_llc_header =
-      next.header_bytes > 0 && has_bytes(bytes, next.header_bytes + 2) && load16(bytes, next.header_bytes) == 0xaaaa;
-  // Cisco's CAPWAP swaps the bytes of the frame control field.
-  return has_llc_header || packet.tunnel_type != TunnelType::kCapwap ? next
-                                                                     : parse_frame_control(bytes[1], bytes[0], false);
-}
-
 /// Cisco's Inter-Switch Link puts a 26-byte header, with a fixed multicast address, before the frame.
 bool is_isl_header(PacketBytes bytes) {
   return (load32(bytes, 0) & ~0x02000000U) == 0x01000c00 && bytes[4] == 0 && bytes[5] >> 4 == 0 &&
          has_bytes(bytes, 40) && load16(bytes, 14) == 0xaaaa;
 }
 
-NextLayer parse_header(uint16_t type, PacketBytes bytes, const DecodedPacket& packet) {
+NextLayer parse_header(uint16_t type, PacketBytes bytes) {
   switch (type) {
     case kEtherMpls:
     case kEtherMplsMulticast:
       return parse_mpls(bytes);
     case kEtherPpp:
       return parse_ppp(bytes);
-    case kEtherWireless:
-      return parse_wireless(bytes, packet);
     case kEtherVnTag:
     case kEtherHsr:
     case kEtherRedundancyTag:
@@ -211,11 +189,13 @@ DecodeStatus decode_ether_type(uint16_t type, PacketBytes bytes, DecodedPacket& 
     } else if (is_vlan_tag(type)) {
       add_vlan(load16(bytes, 0));
       next = {load16(bytes, 2), 4};
+    } else if (type == kEtherWireless) {
+      return decode_wireless(bytes, packet);
     } else if (type == kEtherPppoe) {
       next = {kEtherPpp, 6};
       max_bytes = load16(bytes, 4) == 0 ? SIZE_MAX : 6 + load16(bytes, 4);
     } else {
-      next = parse_header(type, bytes, packet);
+      next = parse_header(type, bytes);
     }
     if (next.header_bytes == 0) {
       return DecodeStatus::kNotIp;

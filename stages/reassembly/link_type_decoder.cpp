@@ -91,6 +91,7 @@ DecodeStatus decode_nflog(PacketBytes frame, DecodedPacket& packet) {
 }
 
 DecodeStatus decode_radiotap(PacketBytes frame, DecodedPacket& packet) {
+  constexpr uint8_t kHasChecksum = 0x10;
   constexpr uint8_t kHasPaddedHeader = 0x20;
   constexpr uint8_t kHasBadChecksum = 0x40;
   const size_t header_bytes = load_little_endian<uint16_t>(frame, 2);
@@ -105,6 +106,9 @@ DecodeStatus decode_radiotap(PacketBytes frame, DecodedPacket& packet) {
   flags_index = (frame[4] & 1) != 0 ? (flags_index + 7) / 8 * 8 + 8 : flags_index;
   const uint8_t flags = (frame[4] & 2) != 0 && flags_index < header_bytes ? frame[flags_index] : 0;
   packet.has_padded_wireless_header = (flags & kHasPaddedHeader) != 0;
+  if ((flags & kHasChecksum) != 0) {
+    frame = frame.resize(frame.get_size() - 4);
+  }
   return (flags & kHasBadChecksum) != 0 ? kInvalidHeader : decode_after(header_bytes, kEtherWireless, frame, packet);
 }
 

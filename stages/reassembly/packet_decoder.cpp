@@ -1,5 +1,7 @@
 #include "stages/reassembly/packet_decoder.h"
 
+#include <utility>
+
 #include "stages/reassembly/packet_layers.h"
 
 namespace eagerpipe {
@@ -163,7 +165,32 @@ DecodeStatus decode_packet(uint16_t link_type, PacketBytes frame, DecodedPacket&
 
 DecodeStatus decode_reassembled(PacketBytes datagram, DecodedPacket& packet) {
   // Fragments can nest as tunnels do.
-  return ++packet.tunnel_depth > kMaxTunnelDepth ? kInvalidHeader : decode_ip_payload(datagram, packet);
+  if (++packet.tunnel_depth > kMaxTunnelDepth) {
+    return DecodeStatus::kInvalidHeader;
+  }
+  const FragmentKind kind = std::exchange(packet.fragment_kind, FragmentKind::kIp);
+  if (kind == FragmentKind::kIp) {
+    return decode_ip_payload(datagram, packet);
+  }
+  if (kind == FragmentKind::kWireless) {
+    return decode_ether_type(kEtherLlc, datagram, packet);
+  }
+  packet.payload = datagram;
+  return decode_capwap_frame(kind == FragmentKind::kCapwapWireless, datagram, packet);
+}
+
+DecodeStatus decode_subframe(PacketBytes& subframes, DecodedPacket& packet) {
+  // Two addresses and the length precede the contents. Each subframe but the last is padded to 4 bytes.
+  constexpr size_t kHeaderBytes = 14;
+  const PacketBytes bytes = std::exchange(subframes, {});
+  if (!has_bytes(bytes, kHeaderBytes)) {
+    return DecodeStatus::kTruncatedHeader;
+  }
+  const size_t size = std::min<size_t>(kHeaderBytes + load16(bytes, 12), bytes.get_size());
+  subframes = bytes.skip(std::min(round_up_to_word(size), bytes.get_size()));
+  return ++packet.tunnel_depth > kMaxTunnelDepth
+             ? DecodeStatus::kInvalidHeader
+             : decode_ether_type(kEtherLlc, bytes.resize(size).skip(kHeaderBytes), packet);
 }
 
 }  // namespace eagerpipe

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "eagerpipe/records.h"
+#include "stages/reassembly/byte_order.h"
 
 namespace eagerpipe {
 
@@ -34,6 +35,16 @@ class PacketBytes {
   uint64_t sizes_ = 0;
 };
 
+/// The layer that has split a packet. Snapshots store these values.
+enum class FragmentKind : uint8_t {
+  kIp,
+  /// CAPWAP with an Ethernet frame, and with an IEEE 802.11 frame. `fragment_id` includes the source port.
+  kCapwapEthernet,
+  kCapwapWireless,
+  /// IEEE 802.11 itself. `addresses` include the transmitter's, and `fragment_offset` is the fragment's index.
+  kWireless,
+};
+
 struct DecodedPacket {
   /// What a minimal Ethernet frame has after the IPv4 and TCP headers.
   static constexpr size_t kMaxPaddingBytes = 6;
@@ -61,6 +72,10 @@ struct DecodedPacket {
   bool has_tunnel_entropy = false;
   /// The radio padded the IEEE 802.11 header to a multiple of 4 bytes.
   bool has_padded_wireless_header = false;
+  FragmentKind fragment_kind = FragmentKind::kIp;
+
+  /// 0 for IPv6. `addresses` must point into the IP header.
+  uint16_t get_ip_identification() const { return ip_version == 4 ? load_big_endian<uint16_t>(addresses - 8) : 0; }
 
   /// Whether the payload, which is not empty, may be Ethernet padding that some equipment adds to the IPv4 length.
   bool may_have_padding_only() const {
@@ -71,8 +86,10 @@ struct DecodedPacket {
 
 enum class DecodeStatus : uint8_t {
   kDecoded,
-  /// `payload` is an IP fragment's data, and the fields from `tcp_flags` to `acknowledgment_number` are not set.
+  /// `payload` is a fragment's data, and the fields from `tcp_flags` to `acknowledgment_number` are not set.
   kFragment,
+  /// `payload` has the subframes of an IEEE 802.11 A-MSDU, for decode_subframe.
+  kAggregate,
   kUnsupportedLinkType,
   kNotIp,
   kTruncatedHeader,
@@ -84,6 +101,9 @@ DecodeStatus decode_packet(uint16_t link_type, PacketBytes frame, DecodedPacket&
 
 /// Continues with the reassembled payload of the datagram that the fragment in `packet` completed.
 DecodeStatus decode_reassembled(PacketBytes datagram, DecodedPacket& packet);
+
+/// Removes the first of `subframes`, and decodes it. `packet` starts out as a copy of the aggregate.
+DecodeStatus decode_subframe(PacketBytes& subframes, DecodedPacket& packet);
 
 /// `segment` is the TCP or UDP header and payload of a datagram with the addresses and the protocol of `packet`.
 bool has_valid_checksum(const DecodedPacket& packet, ByteView segment);

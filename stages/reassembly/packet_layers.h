@@ -68,4 +68,10 @@ DecodeStatus decode_ip(PacketBytes bytes, DecodedPacket& packet, size_t max_byte
 DecodeStatus decode_ip_tunnel(PacketBytes bytes, DecodedPacket& packet);
 DecodeStatus decode_udp_tunnel(PacketBytes bytes, DecodedPacket& packet);
 
+/// The same for the whole `frame` after a CAPWAP header.
+DecodeStatus decode_capwap_frame(bool is_wireless, PacketBytes frame, DecodedPacket& packet);
+
+/// An IEEE 802.11 frame.
+DecodeStatus decode_wireless(PacketBytes frame, DecodedPacket& packet);
+
 }  // namespace eagerpipe::packet_layers

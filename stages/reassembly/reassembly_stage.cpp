@@ -8,6 +8,7 @@
 #include "stages/reassembly/flow_prefetcher.h"
 #include "stages/reassembly/flow_tracker.h"
 #include "stages/reassembly/fragment_table.h"
+#include "stages/reassembly/frame_check_sequence.h"
 #include "stages/reassembly/time_jump_buffer.h"
 
 namespace eagerpipe {
@@ -15,7 +16,7 @@ namespace {
 
 using InputState = CaptureReader::InputState;
 
-constexpr uint8_t kSnapshotVersion = 4;
+constexpr uint8_t kSnapshotVersion = 5;
 /// With a size of 0, it marks a held packet of a quarantined chunk, of which only the time remains.
 constexpr uint16_t kQuarantinedLinkType = UINT16_MAX;
 
@@ -196,10 +197,23 @@ class ReassemblyProcessor final : public StreamProcessor {
 
   /// Whether `captured` has the next bytes of a TCP flow that its timestamp would end.
   bool contradicts_pause(const CapturedPacket& captured) const {
-    DecodedPacket packet;
     return std::cmp_greater_equal(captured.time_ns - context_.get_time_ns(), context_.get_settings().tcp_timeout_ns) &&
-           decode_packet(captured.link_type, {captured.bytes, captured.wire_bytes}, packet) == DecodeStatus::kDecoded &&
-           flows_.continues_connection(packet);
+           test_packet(captured, &FlowTracker::continues_connection);
+  }
+
+  /// Whether the held packets start by acknowledging data from just before them. Its sender would have repeated it or
+  /// given up during a real pause, so the capture's clock has stepped.
+  bool is_clock_step() const {
+    return held_packets_.has_leading_packet([this](const CapturedPacket& captured) {
+      return test_packet(captured, &FlowTracker::acknowledges_recent_data);
+    });
+  }
+
+  bool test_packet(const CapturedPacket& captured, bool (FlowTracker::*test)(const DecodedPacket&) const) const {
+    DecodedPacket packet;
+    const DecodeStatus status = decode_captured_packet(captured, packet);
+    apply_network_setting(packet);
+    return status == DecodeStatus::kDecoded && (flows_.*test)(packet);
   }
 
   bool is_time_jump(int64_t time_ns) const { return time_ns - context_.get_time_ns() >= TimeJumpBuffer::kMinJumpNs; }
@@ -220,6 +234,9 @@ class ReassemblyProcessor final : public StreamProcessor {
       }
       if (verdict == Verdict::kOutlier) {
         context_.count_anomaly(Anomaly::kTimeOutlier);
+      } else if (verdict == Verdict::kLasting && is_clock_step()) {
+        context_.count_anomaly(Anomaly::kTimeStep);
+        context_.skip_time(time_ns);
       } else {
         advance_time(time_ns);
       }
@@ -228,28 +245,54 @@ class ReassemblyProcessor final : public StreamProcessor {
       }
       const TimeJumpBuffer::Packet packet = held_packets_.take_first_packet();
       if (packet.link_type != kQuarantinedLinkType || packet.wire_bytes > 0) {
-        decode_and_track({packet.bytes, packet.wire_bytes, packet.link_type, time_ns}, packet.offset);
+        decode_and_track(packet.get_captured(time_ns), packet.offset);
       }
     }
   }
 
   [[gnu::always_inline]] void decode_and_track(const CapturedPacket& captured, uint64_t offset) {
     DecodedPacket packet;
-    const DecodeStatus status = decode_packet(captured.link_type, {captured.bytes, captured.wire_bytes}, packet);
+    const DecodeStatus status = decode_captured_packet(captured, packet);
     handle_decoded(status, packet, {offset, offset, 1, captured.wire_bytes}, captured.time_ns);
   }
 
   void handle_decoded(DecodeStatus status, DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
+    apply_network_setting(packet);
     if (status == DecodeStatus::kDecoded) [[likely]] {
       flows_.add_packet(packet, origin, time_ns);
     } else if (status == DecodeStatus::kFragment) {
       handle_fragment(packet, origin, time_ns);
+    } else if (status == DecodeStatus::kAggregate) {
+      handle_aggregate(packet, origin, time_ns);
     } else {
       context_.count_undecoded(get_anomaly(status), origin.record_count);
     }
   }
 
-  void handle_fragment(DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
+  void apply_network_setting(DecodedPacket& packet) const {
+    if (!context_.get_settings().uses_network_ids) [[unlikely]] {
+      packet.vlan_ids = {};
+      packet.tunnel_id = 0;
+    }
+  }
+
+  /// The record counts as undecoded only if none of its subframes has an IP packet.
+  [[gnu::noinline]] void handle_aggregate(const DecodedPacket& aggregate, const PacketOrigin& origin, int64_t time_ns) {
+    bool has_packet = false;
+    for (PacketBytes subframes = aggregate.payload; !subframes.get_captured().empty();) {
+      DecodedPacket packet = aggregate;
+      const DecodeStatus status = decode_subframe(subframes, packet);
+      if (status == DecodeStatus::kDecoded || status == DecodeStatus::kFragment) {
+        has_packet = true;
+        handle_decoded(status, packet, origin, time_ns);
+      }
+    }
+    if (!has_packet) {
+      context_.count_undecoded(Anomaly::kNotIp, origin.record_count);
+    }
+  }
+
+  [[gnu::noinline]] void handle_fragment(DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
     if (const auto datagram = fragments_.add(packet, origin, context_)) {
       const DecodeStatus status = decode_reassembled({datagram->captured, datagram->size}, packet);
       handle_decoded(status, packet, datagram->origin, time_ns);

@@ -24,6 +24,7 @@ ReassemblySettings parse_reassembly_settings(std::string_view settings_json) {
     throw std::invalid_argument(R"(setting forward_payload of stage reassembly must be "decodable" or "all")");
   }
   settings.forwards_all_payload = forward_payload == "all";
+  reader.read_boolean("use_network_ids", settings.uses_network_ids);
   read_timeout(reader, "tcp_timeout_s", settings.tcp_timeout_ns);
   read_timeout(reader, "other_timeout_s", settings.other_timeout_ns);
   reader.read_integer("max_state_bytes", 64U << 10, 1U << 30, settings.max_state_bytes);

@@ -14,6 +14,9 @@ struct ReassemblySettings {
   /// Off by default: decode uses a small part of the payload, and the rest would cross the network for nothing (see
   /// journal/payload-forwarding.md). Turn it on with `forward_payload = "all"` for a plugin that reads payload.
   bool forwards_all_payload = false;
+  /// Only TCP's numbers show that packets with different VLAN or tunnel identifiers are of one flow. Turn it off if
+  /// the identifiers name paths, not networks (see journal/wrong-results.md).
+  bool uses_network_ids = true;
   uint64_t tcp_timeout_ns = 300 * kSecondNs;
   uint64_t other_timeout_ns = 60 * kSecondNs;
   /// Per stream. Each kind of state has a fixed share, so that a flood of one kind evicts only that kind.

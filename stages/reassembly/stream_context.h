@@ -79,8 +79,7 @@ class StreamContext {
     }
   }
 
-  /// Advances packet time but not the clock, whose range wrong timestamps would exhaust. Nothing may wait for the
-  /// clock.
+  /// Advances packet time but not the clock, whose range wrong timestamps would exhaust. No timeout comes nearer.
   void skip_time(int64_t time_ns) { time_ns_ = time_ns; }
 
   void count_anomaly(Anomaly anomaly, uint64_t count = 1);

@@ -201,6 +201,14 @@ int64_t get_unwrapped_distance(const Flow& flow, Direction direction, uint32_t s
   return has_wrapped ? distance + (int64_t{1} << 32) : distance;
 }
 
+bool has_distant_number(const Flow& flow, Direction direction, const DecodedPacket& packet) {
+  const auto is_distant = [&](Direction sender, uint32_t number) {
+    return has_position(flow, sender) && get_deviation(flow, sender, number) > kMaxSequenceDistance;
+  };
+  return is_distant(direction, packet.sequence_number) ||
+         ((packet.tcp_flags & kAck) != 0 && is_distant(get_opposite(direction), packet.acknowledgment_number));
+}
+
 bool answers_own_syn(const Flow& flow, Direction direction, const DecodedPacket& packet) {
   const TcpDirection& client = flow.tcp[get_opposite(direction)];
   const uint32_t acknowledged_bytes = packet.acknowledgment_number - client.base_sequence;

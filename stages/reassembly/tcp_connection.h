@@ -20,8 +20,18 @@ inline int64_t get_distance(const Flow& flow, Direction direction, uint32_t sequ
                               static_cast<uint32_t>(flow.get_next_offset(direction)));
 }
 
+/// The quick test for the usual segment: it has no SYN, and both numbers are near the directions' next bytes.
+inline bool is_ordinary_segment(const Flow& flow, Direction direction, const DecodedPacket& packet) {
+  return (packet.tcp_flags & kSyn) == 0 &&
+         std::abs(get_distance(flow, direction, packet.sequence_number)) <= kMaxSequenceDistance &&
+         std::abs(get_distance(flow, get_opposite(direction), packet.acknowledgment_number)) <= kMaxSequenceDistance;
+}
+
 /// Like get_distance, but a number that is too far behind for a retransmission has wrapped, and is ahead.
 int64_t get_unwrapped_distance(const Flow& flow, Direction direction, uint32_t sequence_number);
+
+/// Whether a number of `packet` is over kMaxSequenceDistance from every position that its direction is known to have.
+bool has_distant_number(const Flow& flow, Direction direction, const DecodedPacket& packet);
 
 enum class SegmentClass : uint8_t {
   kCurrentConnection,

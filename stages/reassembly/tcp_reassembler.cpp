@@ -169,10 +169,10 @@ PaddingVerdict judge_padding(const Flow& flow, Direction direction, uint64_t clo
 
 }  // namespace
 
-void emit_payload(const Flow& flow, Direction direction, ByteView bytes, int64_t time_ns, StreamContext& context) {
+void emit_payload(const PayloadRecord& body, ByteView bytes, StreamContext& context) {
   while (!bytes.empty()) {
     const size_t size = std::min(bytes.size(), kMaxPayloadRecordBytes);
-    context.emit(PayloadRecord{time_ns, flow.index, direction}, bytes.first(size));
+    context.emit(body, bytes.first(size));
     bytes = bytes.subspan(size);
   }
 }
@@ -186,14 +186,22 @@ uint64_t TcpReassembler::get_sequence_distance(const Flow& flow, Direction direc
     return !is_syn ? std::abs(distance) : distance == 0 || number == flow.tcp[sender].base_sequence ? 0 : kUnrelated;
   };
   const Direction opposite = get_opposite(direction);
-  const bool has_own_position =
-      flow.tcp[direction].is_started != 0 || (flow.counters.directions[opposite].tcp_flags & kAck) != 0;
-  const bool has_opposite_position = (packet.tcp_flags & kAck) != 0 && flow.tcp[opposite].is_started != 0;
+  const auto has_position = [&](Direction sender) {
+    return flow.tcp[sender].is_started != 0 || (flow.counters.directions[get_opposite(sender)].tcp_flags & kAck) != 0;
+  };
+  const bool has_own_position = has_position(direction);
+  const bool has_opposite_position = (packet.tcp_flags & kAck) != 0 && has_position(opposite);
   if (!has_own_position && !has_opposite_position) {
     return kUnrelated;
   }
   return std::max(has_own_position ? measure(direction, get_data_sequence(packet)) : 0,
                   has_opposite_position ? measure(opposite, packet.acknowledgment_number) : 0);
+}
+
+bool TcpReassembler::has_conflicting_payload(const Flow& flow, Direction direction, const DecodedPacket& packet) {
+  const int64_t repeated_bytes = -get_distance(flow, direction, get_data_sequence(packet));
+  return repeated_bytes > 1 &&
+         verify_retransmission(flow, direction, packet.payload.get_captured(), repeated_bytes) == Anomaly::kTcpConflict;
 }
 
 template <class GetArrival>
@@ -217,7 +225,7 @@ void TcpReassembler::deliver(Flow& flow, Direction direction, PacketBytes bytes,
       if (selected_offset > tcp.forwarded_offset) {
         context_.emit(GapRecord{selected_offset - tcp.forwarded_offset, flow.index, direction});
       }
-      emit_payload(flow, direction, selected, time_ns, context_);
+      emit_payload({time_ns, flow.index, direction}, selected, context_);
       tcp.forwarded_offset = selected_offset + selected.size();
       flow.tcp[get_opposite(direction)].filter.observe_peer(selected);
     }

@@ -14,6 +14,9 @@ class TcpReassembler {
   /// a SYN contradicts them.
   static uint64_t get_sequence_distance(const Flow& flow, Direction direction, const DecodedPacket& packet);
 
+  /// Whether `packet` repeats unacknowledged bytes of `flow` with other values.
+  static bool has_conflicting_payload(const Flow& flow, Direction direction, const DecodedPacket& packet);
+
   /// Call it after Flow::count_packet. `idle_ns` is the time since the flow's previous packet.
   void add_segment(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns, int64_t idle_ns);
 
@@ -65,6 +68,6 @@ class TcpReassembler {
 
 /// Emits `bytes` as one PayloadRecord or, above the size of the largest IP datagram, as several. In a TCP flow, they
 /// continue the preceding TcpPositionRecord.
-void emit_payload(const Flow& flow, Direction direction, ByteView bytes, int64_t time_ns, StreamContext& context);
+void emit_payload(const PayloadRecord& body, ByteView bytes, StreamContext& context);
 
 }  // namespace eagerpipe

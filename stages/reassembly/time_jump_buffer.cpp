@@ -7,9 +7,7 @@
 namespace eagerpipe {
 namespace {
 
-/// This many packets confirm a jump.
-constexpr size_t kMaxPacketCount = 1024;
-/// So do this many that span kMinJumpNs, which bounds the delay of a slow stream's events.
+/// This many packets that span kMinJumpNs confirm a jump, which bounds the delay of a slow stream's events.
 constexpr size_t kMinPacketCount = 32;
 /// A packet that is further behind packet time has a wrong timestamp itself, and contradicts no jump.
 constexpr int64_t kMaxLatenessNs = 60'000'000'000;
@@ -18,8 +16,8 @@ constexpr size_t kPacketOverheadBytes = 64;
 }  // namespace
 
 void TimeJumpBuffer::add_packet(const CapturedPacket& packet, uint64_t offset) {
-  packets_.push_back(
-      {Bytes(packet.bytes.begin(), packet.bytes.end()), packet.wire_bytes, packet.link_type, packet.time_ns, offset});
+  packets_.push_back({Bytes(packet.bytes.begin(), packet.bytes.end()), packet.wire_bytes, packet.link_type,
+                      packet.time_ns, offset, packet.fcs_bytes});
   state_bytes_ += kPacketOverheadBytes + packet.bytes.size();
 }
 
@@ -52,15 +50,17 @@ TimeJumpBuffer::Verdict TimeJumpBuffer::judge_jump(int64_t time_ns, std::optiona
   // A jump below the timeouts ends no active flow, so it is not worth delaying more than one packet.
   const bool is_short =
       std::cmp_less(get_first_time_ns() - time_ns, std::min(settings.tcp_timeout_ns, settings.other_timeout_ns));
-  const bool is_full = packets_.size() >= kMaxPacketCount || state_bytes_ > settings.get_max_held_bytes();
-  return final_time_ns || has_lasted || (packets_.size() > 1 && (is_short || is_full)) ? Verdict::kPause
-                                                                                       : Verdict::kUndecided;
+  if (final_time_ns || (is_short && packets_.size() > 1)) {
+    return Verdict::kPause;
+  }
+  const bool is_full = packets_.size() > 1 && state_bytes_ > settings.get_max_held_bytes();
+  return has_lasted || is_full ? Verdict::kLasting : Verdict::kUndecided;
 }
 
 void TimeJumpBuffer::save(ByteWriter& writer) const {
   writer(static_cast<uint32_t>(packets_.size()));
   for (const Packet& packet : packets_) {
-    writer(packet);
+    writer(packet, packet.fcs_bytes);
   }
 }
 
@@ -76,6 +76,9 @@ void TimeJumpBuffer::load(ByteReader& reader, uint8_t version) {
   for (; packet_count > 0; --packet_count) {
     Packet& packet = packets_.emplace_back();
     reader(packet);
+    if (version >= 5) {
+      reader(packet.fcs_bytes);
+    }
     if (packet.time_ns < CapturedPacket::kNoTime || packet.time_ns > kMaxTimeNs ||
         packet.wire_bytes < packet.bytes.size()) {
       throw FormatError("reassembly snapshot holds a packet whose time or size is out of range");

@@ -16,7 +16,13 @@ class TimeJumpBuffer {
   /// A packet that is this far ahead of packet time is a jump.
   static constexpr int64_t kMinJumpNs = 10'000'000'000;
 
-  enum class Verdict : uint8_t { kUndecided, kPause, kOutlier };
+  enum class Verdict : uint8_t {
+    kUndecided,
+    kPause,
+    /// The new timestamps have lasted as long as packets can wait. Time has advanced, or the clock has stepped.
+    kLasting,
+    kOutlier,
+  };
 
   struct Packet {
     Bytes bytes;
@@ -24,6 +30,12 @@ class TimeJumpBuffer {
     uint16_t link_type = 0;
     int64_t time_ns = 0;
     uint64_t offset = 0;
+    /// Snapshots before version 5 lack it, so `serialize` does too.
+    uint8_t fcs_bytes = 0;
+
+    CapturedPacket get_captured(int64_t packet_time_ns) const {
+      return {bytes, wire_bytes, link_type, packet_time_ns, fcs_bytes};
+    }
 
     template <class Archive>
     void serialize(Archive& archive) {
@@ -35,6 +47,20 @@ class TimeJumpBuffer {
   size_t get_packet_count() const { return packets_.size(); }
   int64_t get_first_time_ns() const { return packets_.front().time_ns; }
   size_t get_state_bytes() const { return state_bytes_; }
+
+  /// Whether a packet within a second after the first one satisfies `predicate(CapturedPacket)`.
+  template <class Predicate>
+  bool has_leading_packet(Predicate predicate) const {
+    for (const Packet& packet : packets_) {
+      if (std::cmp_greater_equal(packet.time_ns - get_first_time_ns(), kSecondNs)) {
+        break;
+      }
+      if (predicate(packet.get_captured(packet.time_ns))) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   void add_packet(const CapturedPacket& packet, uint64_t offset);
   Packet take_first_packet();

@@ -53,7 +53,7 @@ DecodeStatus enter_tunnel(TunnelType tunnel_type, uint32_t tunnel_id, uint16_t e
                       .tunnel_type = tunnel_type,
                       .tunnel_depth = static_cast<uint8_t>(packet.tunnel_depth + 1)};
   const DecodeStatus status = decode_ether_type(ether_type, contents.skip(header_bytes), inner);
-  if (status != kDecoded && status != kFragment) {
+  if (status != kDecoded && status != kFragment && status != kAggregate) {
     return kDecoded;
   }
   packet = inner;
@@ -77,6 +77,23 @@ DecodeStatus decode_erspan(uint16_t type, bool has_sequence, PacketBytes bytes, 
                       has_subheader ? 20 : 12, packet);
 }
 
+/// Aruba's access points number their tunnels in the type. They carry IEEE 802.11 frames, or Ethernet frames if the
+/// access point decrypts.
+bool is_aruba_type(uint16_t type) {
+  return (type >= 0x8200 && type <= 0x8370 && type % 0x10 == 0) || type == 0x9000;
+}
+
+DecodeStatus decode_aruba(uint32_t key, PacketBytes bytes, size_t header_bytes, DecodedPacket& packet) {
+  DecodedPacket inner = packet;
+  const DecodeStatus status = enter_tunnel(TunnelType::kGre, key, kEtherBridged, bytes, header_bytes, inner);
+  // The transmitter's address can have the bytes of an EtherType, but no IP header follows it.
+  if (inner.tunnel_depth == packet.tunnel_depth) {
+    return enter_tunnel(TunnelType::kGre, key, kEtherWireless, bytes, header_bytes, packet);
+  }
+  packet = inner;
+  return status;
+}
+
 DecodeStatus decode_gre(PacketBytes bytes, DecodedPacket& packet) {
   const uint16_t flags = load16(bytes, 0);
   const uint16_t type = load16(bytes, 2);
@@ -96,6 +113,9 @@ DecodeStatus decode_gre(PacketBytes bytes, DecodedPacket& packet) {
   if (type == kEtherMikrotik && has_key) {  // EoIP's key is a length and a little-endian tunnel identifier.
     return enter_tunnel(TunnelType::kGre, __builtin_bswap16(load16(bytes, key_index + 2)), kEtherBridged, bytes,
                         header_bytes, packet);
+  }
+  if (is_aruba_type(type)) {
+    return decode_aruba(key, bytes, header_bytes, packet);
   }
   if (type == kEtherWccp) {  // Version 2 adds a redirect header, which cannot start like an IP header.
     const bool is_ip_next = has_bytes(bytes, header_bytes + 1) && bytes[header_bytes] >> 4 == 4;
@@ -190,11 +210,25 @@ DecodeStatus decode_l2tp(PacketBytes bytes, DecodedPacket& packet) {
 }
 
 DecodeStatus decode_capwap(PacketBytes bytes, DecodedPacket& packet) {
-  const bool is_encrypted_fragment_or_keep_alive = bytes[0] != 0 || (bytes[3] & 0x88) != 0;
-  const uint16_t type = (bytes[2] & 1) != 0 ? kEtherWireless : kEtherBridged;
-  return is_encrypted_fragment_or_keep_alive
-             ? kDecoded
-             : enter_tunnel(TunnelType::kCapwap, 0, type, bytes, 4 * size_t{bytes[1] / 8U}, packet);
+  const bool is_encrypted_or_keep_alive = bytes[0] != 0 || (bytes[3] & 0x08) != 0;
+  const size_t header_bytes = 4 * size_t{bytes[1] / 8U};
+  if (is_encrypted_or_keep_alive || !has_bytes(bytes, header_bytes)) {
+    return kDecoded;
+  }
+  const bool is_wireless = (bytes[2] & 1) != 0;
+  if ((bytes[3] & 0x80) == 0) {
+    return decode_capwap_frame(is_wireless, bytes.skip(header_bytes), packet);
+  }
+  // A fragment has no inner header to confirm it, so the IEEE 802.11 binding and the reserved bits must.
+  if (header_bytes < 8 || (bytes[2] & 0x3e) != 2 || ((bytes[3] | bytes[7]) & 7) != 0) {
+    return kDecoded;
+  }
+  packet.fragment_kind = is_wireless ? FragmentKind::kCapwapWireless : FragmentKind::kCapwapEthernet;
+  packet.fragment_id = uint32_t{packet.source_port} << 16 | load16(bytes, 4);
+  packet.fragment_offset = load16(bytes, 6);
+  packet.has_more_fragments = (bytes[3] & 0x40) == 0;
+  packet.payload = bytes.skip(header_bytes);
+  return kFragment;
 }
 
 /// For a header without fixed bits, whose port may be a client's by chance. The inner packet must have a common
@@ -232,6 +266,36 @@ DecodeStatus decode_teredo(PacketBytes bytes, DecodedPacket& packet) {
   return enter_unmarked_tunnel(TunnelType::kTeredo, 0, kEtherIpv6, bytes, header_bytes, packet);
 }
 
+/// VXLAN, GENEVE and GTP-U are often moved to another port. There, all reserved bits of their headers must be 0.
+DecodeStatus decode_tunnel_on_any_port(PacketBytes bytes, DecodedPacket& packet) {
+  constexpr uint16_t kDnsPort = 53;
+  const uint32_t first_word = load32(bytes, 0);
+  const bool is_gtpu = first_word >> 28 == 3 && (first_word & 0xffffff) == 0xff0000 + bytes.get_size() - 8;
+  // A DNS header can look like these, and a message must not hide behind one.
+  if ((bytes[7] != 0 && !is_gtpu) || packet.source_port == kDnsPort || packet.destination_port == kDnsPort) [[likely]] {
+    return kDecoded;
+  }
+  if (is_gtpu) {
+    return decode_gtpu(bytes, packet);
+  }
+  const auto enter = [&](TunnelType tunnel_type, uint16_t type, size_t header_bytes) {
+    const auto enter_with_evidence = type == kEtherBridged ? enter_tunnel : enter_unmarked_tunnel;
+    return enter_with_evidence(tunnel_type, load32(bytes, 4) >> 8, type, bytes, header_bytes, packet);
+  };
+  const bool has_group_policy = (first_word & 0xffb70000) == 0x88000000;
+  if (first_word == 0x08000000 || has_group_policy) {
+    return enter(TunnelType::kVxlan, kEtherBridged, 8);
+  }
+  if (first_word >> 8 == 0x0c0000) {
+    return enter(TunnelType::kVxlan, convert_next_protocol(bytes[3]), 8);
+  }
+  const auto type = static_cast<uint16_t>(first_word);
+  if ((first_word & 0xc03f0000) == 0 && (type == kEtherBridged || type == kEtherIpv4 || type == kEtherIpv6)) {
+    return enter(TunnelType::kGeneve, type, 8 + 4 * size_t{bytes[0]});
+  }
+  return kDecoded;
+}
+
 /// For the tunnels whose replies come from their port.
 DecodeStatus decode_two_way_tunnel(uint16_t port, PacketBytes bytes, DecodedPacket& packet) {
   switch (port) {
@@ -244,11 +308,15 @@ DecodeStatus decode_two_way_tunnel(uint16_t port, PacketBytes bytes, DecodedPack
     case kTeredoPort:
       return decode_teredo(bytes, packet);
     default:
-      return kDecoded;
+      return decode_tunnel_on_any_port(bytes, packet);
   }
 }
 
 }  // namespace
+
+DecodeStatus decode_capwap_frame(bool is_wireless, PacketBytes frame, DecodedPacket& packet) {
+  return enter_tunnel(TunnelType::kCapwap, 0, is_wireless ? kEtherWireless : kEtherBridged, frame, 0, packet);
+}
 
 DecodeStatus decode_ip_tunnel(PacketBytes bytes, DecodedPacket& packet) {
   if (!has_bytes(bytes, kMinTunnelBytes)) {

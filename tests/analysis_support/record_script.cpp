@@ -1,7 +1,8 @@
 #include "tests/analysis_support/record_script.h"
 
+#include <arpa/inet.h>
+
 #include "stages/classification/classification_stage.h"
-#include "stages/classification/rule_condition.h"
 #include "stages/decode/decode_stage.h"
 #include "stages/feature_extraction/feature_extraction_stage.h"
 
@@ -21,13 +22,15 @@ std::array<std::unique_ptr<Stage>, 3> create_stages(const AnalysisSettings& sett
 
 FlowIdentity make_identity(uint8_t protocol, uint16_t server_port, const std::string& client, const std::string& server,
                            uint16_t client_port) {
-  const Bytes client_address = AddressRange::parse(client).value().prefix;
+  const int family = client.find(':') == std::string::npos ? AF_INET : AF_INET6;
   FlowIdentity identity{.client_port = client_port,
                         .server_port = server_port,
-                        .ip_version = static_cast<uint8_t>(client_address.size() == 4 ? 4 : 6),
+                        .ip_version = static_cast<uint8_t>(family == AF_INET ? 4 : 6),
                         .protocol = protocol};
-  std::ranges::copy(client_address, identity.client_address.begin());
-  std::ranges::copy(AddressRange::parse(server).value().prefix, identity.server_address.begin());
+  if (inet_pton(family, client.c_str(), identity.client_address.data()) != 1 ||
+      inet_pton(family, server.c_str(), identity.server_address.data()) != 1) {
+    throw std::invalid_argument(client + " and " + server + " are not two addresses of one IP version");
+  }
   return identity;
 }
 

@@ -189,5 +189,18 @@ TEST(DefaultRules, LabelFlows) {
   EXPECT_EQ(collect_values(events, "flow", "/classification/score"), nlohmann::json({1, 0.8, 0.8, 1, 1, 0}));
 }
 
+TEST(DefaultRules, BeaconingOverUdpNeedsNewClientPorts) {
+  const auto list_alerts_with_ports = [](int port_count) {
+    RecordScript script;
+    for (int index = 0; index < 20; ++index) {
+      add_exchange(script, make_identity(kUdp, 4000, "10.0.0.1", "198.51.100.1", 50000 + index % port_count), "a", "b");
+      script.advance_time(100);
+    }
+    return list_alerts(script);
+  };
+  EXPECT_EQ(list_alerts_with_ports(20), SignatureIds{1000003});
+  EXPECT_EQ(list_alerts_with_ports(2), SignatureIds{}) << "the heartbeats of two connections";
+}
+
 }  // namespace
 }  // namespace eagerpipe

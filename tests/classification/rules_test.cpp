@@ -1,10 +1,8 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/files.h"
 #include "eagerpipe/analysis_records.h"
 #include "stages/classification/classification_stage.h"
-#include "stages/classification/url_redaction.h"
 #include "tests/analysis_support/protocol_messages.h"
 #include "tests/analysis_support/record_script.h"
 
@@ -213,10 +211,9 @@ TEST(Rules, ApplyARaisedSuppressionToEarlierAlerts) {
   EXPECT_THAT(list_alert_times(500, 1000, {999, 1000}), ::testing::ElementsAre(0, 1000));
 }
 
-// Default alerts have suppress_s = 600 too. The test above is the control.
-TEST(KnownIssue, SuppressionThatIsRaisedFromASharedValueOutlastsASweep) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_alert_times(600, 1000, {999, 1000}), ::testing::ElementsAre(0, 1000)),
-                          "{ 0, 999 }");
+// Default alerts have suppress_s = 600 too.
+TEST(Rules, KeepASuppressionThatIsRaisedFromASharedValue) {
+  EXPECT_THAT(list_alert_times(600, 1000, {999, 1000}), ::testing::ElementsAre(0, 1000));
 }
 
 /// Rule 1 matches at 0 and 400 s, and is raised from 200 to 86400 s. A later version gives rule 2 `second_suppress_s`.
@@ -237,11 +234,18 @@ ptrdiff_t count_alerts_of_raised_rule(int second_suppress_s) {
 
 TEST(Rules, KeepARaisedSuppressionThroughALaterChange) {
   EXPECT_EQ(count_alerts_of_raised_rule(201), 1);
+  EXPECT_EQ(count_alerts_of_raised_rule(200), 1) << "the other rule gets the old value";
 }
 
-// The test above is the control.
-TEST(KnownIssue, RaisedSuppressionOutlastsAReuseOfItsOldValue) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_alerts_of_raised_rule(200), 1), "Which is: 2");
+TEST(Rules, KeepARaisedSuppressionWhileTheTableOverflows) {
+  RecordScript script;
+  add_flow(script, 80, 10000);
+  const size_t raise_index = script.get_records().size();
+  add_frequent_matches(script, 0, 400);
+  add_flow(script, 80, 10000);
+  const Events events = run_with_settings_change(script, raise_index, make_two_rule_settings(20, 5, 16),
+                                                 make_two_rule_settings(86400, 5, 16));
+  EXPECT_EQ(count_alerts(events, 1), 1);
 }
 
 TEST(Rules, AcceptAByteOrderMarkAndCrlf) {
@@ -440,25 +444,21 @@ TEST(OriginalRevision, KeepsItsMeaning) {
   }
 }
 
-TEST(Alerts, DoNotCopyPasswords) {
-  const Events events = run_with_rules(make_alert_rule("http", "http_refer.contains = '@'"), make_login_script());
-  EXPECT_EQ(collect_values(events, "alert", "/alert/matched"),
-            R"([{"url":"/?user=bob&password=REDACTED"}, {"http_refer":"http://bob:REDACTED@a.test/"}])"_json);
-}
-
-TEST(UrlRedaction, ReplacesOnlySecrets) {
-  for (const auto& [url, expected] : std::vector<std::pair<std::string, std::string>>{
-           {"/a?PassWd=x;y?z&b=1&pwd=&pw=2&", "/a?PassWd=REDACTED&b=1&pwd=&pw=REDACTED&"},
-           {"/a;password=x", "/a;password=REDACTED"},
-           {"/a?user%5Bp%61ssword%5D=x&access_token=y", "/a?user%5Bp%61ssword%5D=REDACTED&access_token=REDACTED"},
-           {"/a?next=%2Fb%3Fc%3D1%26password%3Dx&d=1", "/a?next=%2Fb%3Fc%3D1%26password%3DREDACTED&d=1"},
-           {R"(/a?json={"password":"x"})", R"(/a?json={"password":REDACTED)"},
-           {"ftp://bob:x@y@a.test:21/b?pin=1", "ftp://bob:REDACTED@a.test:21/b?pin=REDACTED"}}) {
-    EXPECT_EQ(redact_passwords(url), expected);
+TEST(Alerts, HaveOnlyTheMatchedBytesOfAUrl) {
+  RecordScript script;
+  script.add_payload(script.start_flow(make_identity(kTcp, 80)), kToServer,
+                     "GET /Login/hunter2?p=hunter2 HTTP/1.1\r\nReferer: http://bob:hunter2@a.test/\r\n\r\n");
+  script.end_flow(0);
+  for (const auto& [conditions, expected] : std::vector<std::pair<std::string, nlohmann::json>>{
+           {"url.prefix = '/login'", {{"url", "/Login"}}},
+           {"url = { prefix = '/', contains = ['?q=', '?p='] }", {{"url", "?p="}}},
+           {"url.not_contains = 'admin'", {{"url", ""}}},
+           {"http_refer.suffix = '@a.test/'", {{"http_refer", "@a.test/"}}}}) {
+    EXPECT_EQ(collect_values(run_with_rules(make_alert_rule("http", conditions), script), "alert", "/alert/matched"),
+              nlohmann::json::array({expected}));
   }
-  for (const char* url : {"", "&&", "/passport/?id=1&q=password&%", "http://a.test:80/b@c", "http://bob@a.test:80"}) {
-    EXPECT_EQ(redact_passwords(url), url);
-  }
+  EXPECT_EQ(collect_values(run_with_rules("", make_login_script()), "alert", "/alert/matched"),
+            R"([{"url":"&password="}])"_json);
 }
 
 TEST(Alerts, HaveTheTimesOfTheFlowThatRaisedThem) {
@@ -467,24 +467,6 @@ TEST(Alerts, HaveTheTimesOfTheFlowThatRaisedThem) {
   const nlohmann::json expected = {{"start", flow.at("start")}, {"end", flow.at("end")}};
   // The first alert is that of the request.
   EXPECT_EQ(collect_values(events, "alert", "/flow"), nlohmann::json::array({nullptr, expected}));
-}
-
-TEST(UrlRedaction, ReplacesNestedPasswordsAndKeys) {
-  for (const auto& [prefix, suffix] :
-       std::vector<std::pair<std::string, std::string>>{{"/a?source=ftp://bob:", "@a.test/b&c=d@e"},
-                                                        {"/a?source=ftp%3A%2F%2Fbob%3A", "%40a.test%2Fb"},
-                                                        {"/a?source=ftp%253A%252F%252Fbob%253A", "%2540a.test"},
-                                                        {"http://a.test:80/proxy/http://bob:", "@b.test/"},
-                                                        {"/a?proxy=bob:", "@a.test:8080"},
-                                                        {"bob:", "@a.test:443"},
-                                                        {"/a?next=%252Fb%253Fpassword%253D", ""},
-                                                        {"/a?author=bob&auth=", "&keyword=b"},
-                                                        {"/a?to=mailto:bob@a.test&key=", ""},
-                                                        {"/a?user[pw]=", ""},
-                                                        {"/a;jsessionid=", ""}}) {
-    EXPECT_EQ(redact_passwords((prefix + "hunter2").append(suffix)), (prefix + "REDACTED").append(suffix));
-  }
-  EXPECT_EQ(redact_passwords("ftp://bob:a%2Fb&c=d@a.test/"), "ftp://bob:REDACTED@a.test/");
 }
 
 TEST(Alerts, TakeNoIcmpTypeOrCodeForAPort) {
@@ -517,8 +499,20 @@ TEST(Alerts, AreRefusedIfNoEventOfTheirTypesHasTheProtocol) {
   EXPECT_EQ(get_error(make_settings(make_alert_rule("login", "app_proto = 'http2'"))), "");
 }
 
-TEST(KnownIssue, SecretWithAnUnlistedNameIsRedacted) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(redact_passwords("/login?p=hunter2"), "/login?p=REDACTED"), "p=REDACTED");
+TEST(Alerts, AreRefusedWithWhatAListOfIndicatorsLeavesInAValue) {
+  for (const char* condition :
+       {R"(hostname = "a.test\r")", R"(hostname.suffix = ".a.test\n")", R"(hostname.contains = "a.test\r\n")",
+        R"(hostname = "a\u0000.test")", R"(url = "/a\r")", R"(http_user_agent.contains = "curl\n")",
+        "hostname = 'a(.)test'", "hostname.contains = 'a[.]test'", "hostname.suffix = 'a{DOT}test'",
+        "url.contains = 'a[.]test/b'", "http_refer.prefix = 'hxxp://a.test'", R"(hostname = '"a.test"')",
+        "hostname = 'a.test;'", "hostname = 'a..test'"}) {
+    nlohmann::json settings = make_settings(make_alert_rule("http", condition));
+    EXPECT_THAT(get_error(settings), ::testing::HasSubstr("line 6")) << condition;
+    settings["revision"] = 3;
+    EXPECT_EQ(get_error(settings), "") << "a stored pipeline version must still load";
+  }
+  EXPECT_EQ(get_error(make_settings(make_alert_rule("dns", "rrname = 'Printer (2)._ipp._tcp.local'"))), "");
+  EXPECT_EQ(get_error(make_settings(make_alert_rule("http", "hostname.prefix = '${jndi'"))), "");
 }
 
 }  // namespace

@@ -12,8 +12,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   DecodedPacket packet;
   DecodeStatus status = decode_packet(load_native<uint16_t>(data),
                                       {{data + 4, size - 4}, size - 4 + load_native<uint16_t>(data + 2)}, packet);
-  while (status == DecodeStatus::kFragment) {
-    status = decode_reassembled(packet.payload, packet);
+  while (status == DecodeStatus::kFragment || status == DecodeStatus::kAggregate) {
+    PacketBytes rest = packet.payload;
+    status = status == DecodeStatus::kFragment ? decode_reassembled(rest, packet) : decode_subframe(rest, packet);
   }
   if (const ByteView payload = packet.payload.get_captured(); status == DecodeStatus::kDecoded && !payload.empty()) {
     EAGERPIPE_CHECK(payload.data() > data && payload.data() + payload.size() <= data + size);

@@ -30,7 +30,7 @@ TEST(PipelineConfig, ReadsStagesAndReplacesFileSettingsByText) {
   EXPECT_EQ(pipeline.stages[1].role, "last");
   const auto settings = nlohmann::json::parse(pipeline.stages[1].settings_json);
   EXPECT_EQ(settings.size(), 3);
-  EXPECT_EQ(settings.at("revision"), 3);
+  EXPECT_EQ(settings.at("revision"), 4);
   EXPECT_EQ(settings.at("count"), 3);
   EXPECT_THAT(settings.at("rules").get<std::string>(), ::testing::StartsWith("eagerpipe_add_test("));
 }

@@ -200,7 +200,7 @@ TEST(Pipeline, GetsCurrentDefaultsButKeepsExplicitSettings) {
                                    {.type = "classification", .settings_json = "{"}}};
   add_default_settings(pipeline);
   EXPECT_EQ(pipeline.stages[0].settings_json, R"({"forward_payload":true})");
-  EXPECT_EQ(pipeline.stages[2].settings_json, R"({"revision":3,"rules":""})");
+  EXPECT_EQ(pipeline.stages[2].settings_json, R"({"revision":4,"rules":""})");
   EXPECT_EQ(pipeline.stages[3].settings_json, R"({"revision":1,"rules":""})");
   EXPECT_EQ(pipeline.stages[4].settings_json, "{");
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <zlib.h>
 
 #include "tests/reassembly/reassembly_report.h"
 
@@ -290,6 +291,54 @@ TEST(Encapsulation, StopsAtNestingLimit) {
     packet = make_ipv4(4, packet);
   }
   EXPECT_EQ(reassemble(PcapBuilder().add(make_frame(packet)).bytes).flows.at(0).identity.protocol, 4);
+}
+
+TEST(Encapsulation, DecodesTunnelsWithFixedBitsOnAnyPortButThatOfDns) {
+  const std::string ip = make_inner_packet();
+  for (const auto& [type, payload] : std::vector<std::pair<TunnelType, std::string>>{
+           {TunnelType::kVxlan, encode32(0x08000000) + encode32(800 << 8) + make_inner_frame()},
+           {TunnelType::kVxlan, encode32(0x88001234) + encode32(800 << 8) + make_vlan_frame(5)},
+           {TunnelType::kVxlan, encode32(0x0c000001) + encode32(800 << 8) + ip},
+           {TunnelType::kGeneve, encode32(0x01006558) + encode32(800 << 8) + encode32(0x01080100) + make_inner_frame()},
+           {TunnelType::kGeneve, encode32(0x00000800) + encode32(800 << 8) + ip},
+           {TunnelType::kGtpu, encode16(0x30ff) + encode16(ip.size()) + encode32(800) + ip}}) {
+    const FlowIdentity flow = expect_inner_flow(make_frame(wrap_in_udp(10800, payload)));
+    EXPECT_EQ(flow.tunnel_type, type);
+    EXPECT_EQ(flow.tunnel_id, 800);
+    const auto get_server_port = [](const std::string& packet) {
+      return reassemble(PcapBuilder().add(make_frame(packet)).bytes).flows.at(0).identity.server_port;
+    };
+    EXPECT_EQ(get_server_port(wrap_in_udp(53, payload)), 53);
+    EXPECT_EQ(get_server_port(wrap_in_udp(10800, payload.substr(0, 8) + std::string(60, 'x'))), 10800);
+  }
+}
+
+// A packet broker has cut each frame, and appended a new frame check sequence.
+TEST(Encapsulation, FrameCheckSequenceOfASlicedFrameIsNoPayload) {
+  const std::string sliced = make_udp_frame("inner" + make_zeros(100)).substr(0, 47);
+  const auto get_payload = [](const std::string& capture) {
+    return reassemble(capture).flows.back().payloads[kToServer];
+  };
+  const std::string checksum = encode_integer(crc32_z(0, to_bytes(sliced).data(), sliced.size()), 4, false);
+  EXPECT_EQ(get_payload(PcapBuilder().add(sliced + checksum).bytes), "inner");
+  EXPECT_EQ(get_payload(PcapBuilder().add(sliced + "more").bytes), "innermore");
+
+  PcapBuilder pcap({.link_type = 0x24000001});
+  EXPECT_EQ(get_payload(pcap.add(sliced + "CRC!").add(sliced + "CRC!", 49).add(sliced + "CRC!", 45).bytes),
+            "innerinnerinn");
+  EXPECT_EQ(get_payload(pcap.advance(100).add(sliced + "CRC!").add(sliced + "CRC!").bytes), "innerinner")
+      << "held packets";
+
+  PcapngBuilder pcapng;
+  const auto encode = [&](uint64_t value, size_t size) { return pcapng.encode(value, size); };
+  pcapng.add_section().add_interface(1);
+  for (const uint8_t fcs_length : {4, 32}) {
+    pcapng.add_block(1, encode(1, 8) + encode(13, 2) + encode(1, 2) + encode8(fcs_length));
+  }
+  pcapng.add_packet(1, 1, sliced + "CRC!").add_packet(2, 1, sliced + "CRC!");
+  pcapng.add_block(6, encode(0, 8) + encode(1, 4) + encode(51, 4) + encode(51, 4) + sliced + "CRC!" + make_zeros(1) +
+                          encode(2, 2) + encode(4, 2) + encode(4 << 5, 4));
+  EXPECT_EQ(get_payload(pcapng.bytes), "innerinnerinner");
 }
 
 TEST(Encapsulation, SkipsIpv6ExtensionHeaders) {

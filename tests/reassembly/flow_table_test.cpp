@@ -106,5 +106,21 @@ TEST(FlowTable, JoinsTheDirectionsOfMoreConnectionsThanAGroupHolds) {
   }
 }
 
+TEST(FlowTable, TakesOtherBytesWithTheSameNumbersForAnotherNetworksConnection) {
+  std::vector<std::string> frames = make_connection("one", 1000, {10, 10});
+  frames.back() = make_connection("two", 1000, {11, 11})[2];
+  EXPECT_THAT(list_payloads({frames}), ElementsAre("one", "two"));
+}
+
+TEST(FlowTable, JoinsDatagramsAndFragmentsOfAnyVlanOnlyWithoutNetworkIds) {
+  const std::string datagram = make_udp(40000, 9000, "fragmented");
+  PcapBuilder pcap;
+  pcap.add(add_vlan(make_udp_frame("a"), 10)).add(add_vlan(make_udp_frame("b"), 11));
+  EXPECT_EQ(reassemble(pcap.bytes).flows.size(), 2);
+  pcap.add(add_vlan(make_frame(make_ipv4(kUdp, datagram.substr(0, 8), {}, 0x2000)), 10));
+  pcap.add(add_vlan(make_frame(make_ipv4(kUdp, datagram.substr(8), {}, 1)), 11));
+  EXPECT_EQ(reassemble(pcap.bytes, R"({"use_network_ids": false})").flows.at(0).payloads[kToServer], "abfragmented");
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

@@ -233,11 +233,40 @@ TEST(Flow, FutureTimestampsAtTheStartOfAFileEndNoConnectionThatTheyContinue) {
   EXPECT_EQ(reassemble(pcap.bytes).flows.size(), 1);
 }
 
-TEST(Flow, PacketsBeforeAReportedTimeoutAreCounted) {
+TEST(Flow, LongRunOfFutureTimestampsEndsNoFlow) {
   PcapBuilder pcap;
   pcap.add(make_udp_frame("x")).advance(3600);
   for (int index = 0; index < 2000; ++index) {
     pcap.add(make_udp_frame("x"));
+  }
+  EXPECT_EQ(reassemble(pcap.advance(-3600).add(make_udp_frame("x")).bytes).flows.size(), 1);
+}
+
+TEST(Flow, StepOfTheClockWithinAnExchangeEndsNoFlowHoweverLongItLasts) {
+  for (const bool is_data_in_flight : {true, false}) {
+    PcapBuilder pcap;
+    pcap.add(make_udp_frame("x")).add(make_tcp_frame(kToServer, kAck | kPsh, 1, "a", 1));
+    const std::string acknowledgment = make_tcp_frame(kToClient, kAck, 1, "", 2);
+    if (!is_data_in_flight) {
+      pcap.add(acknowledgment);
+    }
+    pcap.advance(3600).add(acknowledgment);
+    for (int index = 0; index < 500; ++index) {
+      pcap.advance(index == 100 ? -3600 : 1).add(make_udp_frame("x")).add(acknowledgment);
+    }
+    auto report = reassemble(pcap.bytes);
+    EXPECT_EQ(report.flows.size(), is_data_in_flight ? 2 : 4);
+    EXPECT_EQ(report.anomaly_counts["capture.time_step"], is_data_in_flight ? 1 : 0);
+  }
+}
+
+TEST(Flow, PacketsBeforeAReportedTimeoutAreCounted) {
+  // More packets than can wait, and no TCP flow, so the capture equals one with a real pause until the timestamps
+  // return.
+  PcapBuilder pcap;
+  pcap.add(make_udp_frame("x")).advance(3600);
+  for (int index = 0; index < 2000; ++index) {
+    pcap.add(make_udp_frame(std::string(1400, 'x')));
   }
   EXPECT_FALSE(
       reassemble(pcap.advance(-5).add(make_udp_frame("x")).bytes).anomaly_counts.contains("capture.late_packet"));

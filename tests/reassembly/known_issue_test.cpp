@@ -6,16 +6,6 @@
 namespace eagerpipe::testing {
 namespace {
 
-TEST(KnownIssue, LongRunOfFutureTimestampsEndsNoFlow) {
-  PcapBuilder pcap;
-  pcap.add(make_udp_frame("x")).advance(3600);
-  for (int index = 0; index < 2000; ++index) {
-    pcap.add(make_udp_frame("x"));
-  }
-  const size_t flow_count = reassemble(pcap.advance(-3600).add(make_udp_frame("x")).bytes).flows.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow_count, 1), "flow_count");
-}
-
 TEST(KnownIssue, WriterThatStallsBetweenRecordsSplitsNoFlow) {
   const std::string capture = PcapBuilder().add(make_udp_frame("x")).bytes;
   const auto report = reassemble({{{.time_ns = (kStartSeconds + 100) * 1'000'000'000}, capture},

@@ -95,7 +95,7 @@ TEST(State, IdleStreamIsSmall) {
   StageDriver driver(*stage);
   driver.run_chunk({{.time_ns = (kStartSeconds + 100) * 1'000'000'000}, PcapBuilder().add(make_udp_frame("x")).bytes});
   EXPECT_LT(driver.max_state_bytes, 600);
-  EXPECT_LT(driver.take_snapshot().size(), 128);
+  EXPECT_LE(driver.take_snapshot().size(), 128);
 }
 
 TEST(State, RejectsTruncatedSnapshotAndUnknownVersion) {
@@ -186,6 +186,50 @@ TEST(State, EveryStateIsRestoredWithEqualLaterOutput) {
   }
   for (const char* name : {"flow.evicted", "defrag.evicted", "stream.buffer_evicted"}) {
     EXPECT_TRUE(anomaly_counts.contains(name)) << name;
+  }
+}
+
+TEST(StateLimit, ShortFlowsEvictNoIdleConnection) {
+  using FrameBuilder = std::string (*)(Hosts hosts, bool is_reply);
+  for (const FrameBuilder make_short_frame : std::initializer_list<FrameBuilder>{
+           [](Hosts hosts, bool is_reply) {
+             return make_ipv4(
+                 kTcp, is_reply ? make_tcp(23, 50000, kSyn | kAck, 7, 1, "") : make_tcp(50000, 23, kSyn, 0, 0, ""),
+                 hosts);
+           },
+           [](Hosts hosts, bool is_reply) {
+             return make_ipv4(
+                 kTcp, is_reply ? make_tcp(80, 50000, kRst | kAck, 7, 2, "") : make_tcp(50000, 80, kAck, 1, 7, "x"),
+                 hosts);
+           },
+           [](Hosts hosts, bool is_reply) {
+             return make_ipv4(kUdp, is_reply ? make_udp(53, 50000, "answer") : make_udp(50000, 53, "query"), hosts);
+           },
+           [](Hosts hosts, bool is_reply) {
+             return make_ipv4(kUdp, is_reply ? make_udp(123, 50000, "time") : make_udp(50000, 123, "time"), hosts);
+           }}) {
+    // Established connections take most of the table, and the reply of a short flow follows 20 other ones.
+    constexpr uint32_t kConnectionCount = 900;
+    PcapBuilder pcap;
+    for (uint32_t index = 0; index < kConnectionCount; ++index) {
+      pcap.add(make_frame(make_ipv4(kTcp, make_tcp(40000 + index, 443, kAck | kPsh, 1, 1, "x"))));
+      pcap.add(make_frame(make_ipv4(kTcp, make_tcp(443, 40000 + index, kAck, 1, 2, ""), {2, 1})));
+    }
+    constexpr uint32_t kShortFlowCount = 5000;
+    for (uint32_t index = 0; index < kShortFlowCount + 20; ++index) {
+      pcap.advance(index % 50 == 0 ? 1 : 0);
+      if (index < kShortFlowCount) {
+        pcap.add(make_frame(make_short_frame({100 + index, 2}, false)));
+      }
+      if (index >= 20) {
+        pcap.add(make_frame(make_short_frame({2, 80 + index}, true)));
+      }
+    }
+    auto report = reassemble(pcap.bytes, kLimitedSettings);
+    EXPECT_GT(report.anomaly_counts["flow.evicted"], 4000);
+    EXPECT_EQ(report.flows.size(), kConnectionCount + kShortFlowCount);
+    report.flows.resize(kConnectionCount);
+    EXPECT_EQ(std::ranges::count(report.flows, FlowEndReason::kShutdown, &ReportedFlow::reason), kConnectionCount);
   }
 }
 

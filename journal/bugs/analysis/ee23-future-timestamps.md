@@ -20,3 +20,5 @@ Before, fewer than 256 such packets gave no anomaly.
 
 **Test.** `Flow.FutureTimestampsAtTheStartOfAFileEndNoConnectionThatTheyContinue` and `PacketsBeforeAReportedTimeoutAreCounted`;
 `KnownIssue.LongRunOfFutureTimestampsEndsNoFlow` shows the rest.
+
+**Later.** [0.4.0](../../wrong-results.md) replaced this fix and its tests.

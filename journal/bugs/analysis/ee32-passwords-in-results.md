@@ -17,3 +17,5 @@ that hides every secret must therefore hide every value, and the path too, which
 an injection or a file name would lose its evidence. The `http` event would still have the secret, because `http.url` is the URL that was sent.
 
 **Test.** `UrlRedaction.ReplacesNestedPasswordsAndKeys`.
+
+**Later.** [0.4.0](../../wrong-results.md) replaced this fix and its tests.

@@ -26,3 +26,5 @@ swept once per second of packet time. That was not measured.
 **Tried.** Nothing. Storing the converted lifetime caused GA1, and storing the rule in each entry changes the snapshot format.
 
 **Test.** `KnownIssue.RaisedSuppressionOutlastsAReuseOfItsOldValue`, with the control `Rules.KeepARaisedSuppressionThroughALaterChange`.
+
+**Later.** [0.4.0](../../wrong-results.md) replaced this fix and its tests.
