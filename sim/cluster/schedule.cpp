@@ -6,6 +6,7 @@
 
 #include <fmt/format.h>
 
+#include "base/hash.h"
 #include "eagerpipe/stream.h"
 #include "routing/cluster_map.h"
 
@@ -339,7 +340,12 @@ class ScheduleGenerator {
 }  // namespace
 
 Schedule generate_schedule(uint64_t seed, std::optional<Profile> profile) {
-  return ScheduleGenerator(seed).generate(profile);
+  Schedule schedule = ScheduleGenerator(seed).generate(profile);
+  // A simulated log is so small that a start would otherwise never read an index.
+  if (mix_bits(seed) % 2 == 0) {
+    schedule.start_verification_bytes = 0;
+  }
+  return schedule;
 }
 
 std::vector<std::string> list_profile_names() {

@@ -176,6 +176,7 @@ struct Schedule {
   SimulatedNetworkOptions network;
   Duration disk_latency{};
   uint64_t shard_log_limit_bytes = LogSettings::kMinShardLimitBytes;
+  uint64_t start_verification_bytes = LogSettings{}.start_verification_bytes;
   size_t tap_count = 0;
   /// A second reader subscribes and never reads (I3).
   bool has_paused_reader = false;

@@ -153,10 +153,11 @@ std::vector<FileId> SimulatedDisk::list_files() {
   return files;
 }
 
-FileContent SimulatedDisk::load_file(FileId file, size_t max_size) {
-  const Bytes& bytes = image_.files.at(file);
+FileContent SimulatedDisk::load_range(FileId file, uint64_t offset, size_t max_size) {
+  ByteView bytes = image_.files.at(file);
+  bytes = bytes.subspan(std::min<uint64_t>(offset, bytes.size()));
   FileContent content{{bytes.data(), bytes.data() + std::min(max_size, bytes.size())}};
-  content.failure = image_.apply_read_errors(file, 0, content.bytes);
+  content.failure = image_.apply_read_errors(file, offset, content.bytes);
   return content;
 }
 

@@ -70,7 +70,7 @@ class SimulatedDisk : public Disk {
   size_t get_block_bytes() const override { return 512; }
   std::vector<FileId> list_files() override;
   uint64_t get_file_size(FileId file) override { return image_.files.at(file).size(); }
-  FileContent load_file(FileId file, size_t max_size) override;
+  FileContent load_range(FileId file, uint64_t offset, size_t max_size) override;
   void create_file(FileId file, size_t size) override;
   void remove_file(FileId file) override;
 

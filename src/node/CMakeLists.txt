@@ -1,3 +1,3 @@
 eagerpipe_add_library(node
-  eagerpipe_controller eagerpipe_ingress eagerpipe_pipeline eagerpipe_replication eagerpipe_runtime eagerpipe_sandbox
-  eagerpipe_sink eagerpipe_worker PkgConfig::prometheus)
+  eagerpipe_controller eagerpipe_ingress eagerpipe_log_migration eagerpipe_pipeline eagerpipe_replication
+  eagerpipe_runtime eagerpipe_sandbox eagerpipe_sink eagerpipe_worker PkgConfig::prometheus)

@@ -4,6 +4,7 @@
 
 #include "ingress/stream_log.h"
 #include "ingress/tombstone_table.h"
+#include "migration/log/log_records.h"
 #include "sink/sink_entries.h"
 
 namespace eagerpipe {
@@ -55,7 +56,8 @@ bool is_sink_entry(const EntryView& entry) {
 LogOwner create_log_owner(const NodeConfig& config, uint16_t shard_index) {
   const auto is_role_entry = config.role == kIngressRole ? is_ingress_entry : is_sink_entry;
   return {{config.cluster.id, config.role, config.name, shard_index},
-          [is_role_entry](const EntryView& entry) { return entry.metadata.empty() || is_role_entry(entry); }};
+          [is_role_entry](const EntryView& entry) { return entry.metadata.empty() || is_role_entry(entry); },
+          migration::upgrade_log_record};
 }
 
 void verify_node_is_listed(const NodeConfig& config, const ClusterMap& saved_map) {

@@ -55,9 +55,9 @@ uint64_t count_prefix_bytes(const PartitionCopy& copy) {
 class MappedLogShard final : public LogShard {
  public:
   MappedLogShard(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes,
-                 const LogOwner& owner)
+                 const LogOwner& owner, uint64_t verified_bytes)
       : identity_(owner.identity),
-        store_(loop, pool, disk, limit_bytes, preallocated_bytes, owner),
+        store_(loop, pool, disk, limit_bytes, preallocated_bytes, owner, verified_bytes),
         had_unidentified_entries_(!store_.get_segments().get_identity().is_known() && store_.get_used_bytes() > 0),
         steps_(loop),
         tick_timer_(loop, [this] { run_tick(); }) {}
@@ -450,7 +450,8 @@ std::unique_ptr<LogShard> open_log_shard(EventLoop& loop, BufferPool& pool, Disk
   const uint64_t preallocated_bytes =
       std::min(settings.preallocation_limit_bytes, disk.get_free_bytes() / 2 / shard_count);
   return std::make_unique<MappedLogShard>(loop, pool, disk, limit_bytes,
-                                          settings.is_preallocated ? preallocated_bytes : 0, owner);
+                                          settings.is_preallocated ? preallocated_bytes : 0, owner,
+                                          settings.start_verification_bytes / shard_count);
 }
 
 }  // namespace eagerpipe

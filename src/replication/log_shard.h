@@ -26,14 +26,18 @@ struct LogSettings {
   /// takes at most half of the free space, and `preallocation_limit_bytes` per shard, which bounds the time to start.
   bool is_preallocated = true;
   uint64_t preallocation_limit_bytes = 8ULL << 30;
+  /// A start reads and verifies this much of the newest data, divided among the shards. Of the rest it reads only the
+  /// indexes, and the scrubber verifies it while the node serves. See journal/log-format-4.md.
+  uint64_t start_verification_bytes = 256U << 20;
   /// kDirect gives tmpfs the path of a disk, for benchmarks. kBuffered costs more CPU time, but a replay then reads the
   /// page cache; choose it for a disk with slow random reads. See journal/log-storage.md.
   WriteMethod write_method = WriteMethod::kAutomatic;
 
   void visit_settings(SettingVisitor& visitor) {
-    visitor.visit("log.limit_bytes", limit_bytes, kMinShardLimitBytes, 1ULL << 40);
+    visitor.visit("log.limit_bytes", limit_bytes, kMinShardLimitBytes, 1ULL << 44);
     visitor.visit("log.preallocate", is_preallocated);
     visitor.visit("log.preallocation_limit_bytes", preallocation_limit_bytes, 0, 1ULL << 40);
+    visitor.visit("log.start_verification_bytes", start_verification_bytes, 0, 1ULL << 44);
     visitor.visit_enum("log.write_method", write_method, {"automatic", "direct", "buffered"});
   }
 };

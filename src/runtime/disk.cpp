@@ -6,6 +6,7 @@
 #include <climits>
 #include <map>
 #include <optional>
+#include <thread>
 #include <utility>
 
 #include <absl/strings/numbers.h>
@@ -15,6 +16,7 @@
 #include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/uio.h>
@@ -113,6 +115,39 @@ bool is_inode_damaged(std::error_code open_error) {
   return open_error.value() == EUCLEAN || open_error.value() == EBADMSG || open_error.value() == EIO;
 }
 
+/// Returns the result of fdatasync for each descriptor. Concurrent calls share the device's cache flushes.
+std::vector<std::error_code> sync_files(const std::vector<int>& descriptors) {
+  constexpr size_t kMaxThreadCount = 32;
+  constexpr size_t kMinFilesPerThread = 4;
+  std::vector<std::error_code> errors(descriptors.size());
+  std::atomic<size_t> next_index = 0;
+  const auto sync_next_files = [&] {
+    for (size_t index = next_index++; index < descriptors.size(); index = next_index++) {
+      errors[index] = fdatasync(descriptors[index]) == 0 ? std::error_code{} : get_last_error();
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() + 1 < std::min(kMaxThreadCount, descriptors.size() / kMinFilesPerThread)) {
+    threads.emplace_back(sync_next_files);
+  }
+  sync_next_files();
+  threads.clear();
+  return errors;
+}
+
+/// The lowest bit of each byte is 0 if the page cache is known to lack that page.
+Bytes find_cached_pages(int descriptor, uint64_t file_bytes) {
+  Bytes flags((file_bytes + kPageBytes - 1) / kPageBytes, 1);
+  void* mapping = mmap(nullptr, file_bytes, PROT_NONE, MAP_SHARED, descriptor, 0);
+  if (mapping != MAP_FAILED) {
+    if (std::cmp_equal(getpagesize(), kPageBytes)) {
+      mincore(mapping, file_bytes, flags.data());
+    }
+    munmap(mapping, file_bytes);
+  }
+  return flags;
+}
+
 bool is_block_aligned(const iovec& vector) {
   return (reinterpret_cast<uintptr_t>(vector.iov_base) | vector.iov_len) % kPageBytes == 0;
 }
@@ -161,6 +196,7 @@ class FileDisk final : public Disk {
       }
     }
     std::ranges::sort(files);
+    make_files_durable(files);
     // A failed fdatasync of an earlier process has marked its pages clean, although the device lacks them. That write
     // was the process's last, so the newest file is written again. If that fails too, the scan must see the device.
     if (!files.empty()) {
@@ -179,17 +215,26 @@ class FileDisk final : public Disk {
     return open_errors_.contains(file) ? 0 : std::filesystem::file_size(get_path(file));
   }
 
-  FileContent load_file(FileId file, size_t max_size) override {
+  FileContent load_range(FileId file, uint64_t offset, size_t max_size) override {
     if (const auto error = open_errors_.find(file); error != open_errors_.end()) {
       return {.failure = {error->second}};
     }
-    FileContent content{Bytes(std::min<uint64_t>(max_size, get_file_size(file)))};
-    content.failure = read_or_zero(descriptors_.at(file).get(), content.bytes, 0);
+    const uint64_t file_bytes = get_file_size(file);
+    FileContent content{Bytes(std::min<uint64_t>(max_size, file_bytes - std::min(offset, file_bytes)))};
+    content.failure = read_or_zero(descriptors_.at(file).get(), content.bytes, offset);
     if (content.failure.error) {
       spdlog::error("cannot read {} bytes of {}: {}", content.failure.byte_count, get_path(file).string(),
                     content.failure.error.message());
     }
     return content;
+  }
+
+  void prefetch_range(FileId file, uint64_t offset, size_t size) override {
+    // A size of 0 would mean the rest of the file.
+    if (size > 0 && !is_in_memory_) {
+      posix_fadvise(descriptors_.at(file).get(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                    POSIX_FADV_WILLNEED);
+    }
   }
 
   void create_file(FileId file, size_t size) override {
@@ -296,14 +341,32 @@ class FileDisk final : public Disk {
     }
   }
 
-  /// Skips the pages that cannot be read, and ignores write errors.
+  /// A killed process can leave names and bytes in the page cache that are not yet durable.
+  void make_files_durable(const std::vector<FileId>& files) {
+    if (!files.empty() && fsync(directory_descriptor_.get()) != 0) {
+      throw_if_failed(get_last_error(), "open", directory_);
+    }
+    std::vector<int> descriptors;
+    descriptors.reserve(files.size());
+    for (const FileId file : files) {
+      descriptors.push_back(descriptors_.at(file).get());
+    }
+    const std::vector<std::error_code> errors = sync_files(descriptors);
+    for (size_t index = 0; index < files.size(); ++index) {
+      throw_if_failed(errors[index], "open", get_path(files[index]));
+    }
+  }
+
+  /// Writes the cached pages again. Skips those that cannot be read, and ignores write errors.
   void rewrite_file(FileId file) {
     const int descriptor = descriptors_.at(file).get();
     const uint64_t file_bytes = get_file_size(file);
+    const Bytes cached_pages = find_cached_pages(descriptor, file_bytes);
     std::array<uint8_t, kPageBytes> page{};
     for (uint64_t offset = 0; offset < file_bytes; offset += kPageBytes) {
       iovec vector{page.data(), std::min<uint64_t>(kPageBytes, file_bytes - offset)};
-      if (try_read(descriptor, {page.data(), vector.iov_len}, offset, 0)) {
+      if ((cached_pages[offset / kPageBytes] & 1) != 0 &&
+          try_read(descriptor, {page.data(), vector.iov_len}, offset, 0)) {
         write_all(descriptor, {&vector, 1}, offset);
       }
     }
@@ -333,14 +396,14 @@ class FileDisk final : public Disk {
   bool open_existing_file(FileId file) {
     wait_for_direct_writes(file);
     FileDescriptor& descriptor = descriptors_[file];
-    const std::error_code error = open_file(file, descriptor);
+    descriptor = FileDescriptor(open(get_path(file).c_str(), O_RDWR | O_CLOEXEC));
+    const std::error_code error = descriptor.is_valid() ? std::error_code{} : get_last_error();
     if (is_inode_damaged(error)) {
       spdlog::error("cannot open {}: {}", get_path(file).string(), error.message());
       open_errors_[file] = error;
       return false;
     }
-    // A killed process can leave bytes in the page cache that are not yet durable.
-    throw_if_failed(error ? error : write_and_sync(file, descriptor, {}, 0), "open", get_path(file));
+    throw_if_failed(error, "open", get_path(file));
     return true;
   }
 

@@ -62,13 +62,16 @@ class Disk {
   /// Returns the file system's free space, or 0 if that is not known.
   virtual uint64_t get_free_bytes() const { return 0; }
 
-  // These five block, so they are for start-up only. They throw Error.
+  // These block, so they are for start-up only. They throw Error.
 
   /// In increasing order, including those with a damaged inode. What the files contain is durable when this returns.
   virtual std::vector<FileId> list_files() = 0;
   virtual uint64_t get_file_size(FileId file) = 0;
-  /// Returns up to `max_size` leading bytes.
-  virtual FileContent load_file(FileId file, size_t max_size) = 0;
+  /// Returns up to `max_size` bytes from `offset` on.
+  virtual FileContent load_range(FileId file, uint64_t offset, size_t max_size) = 0;
+  FileContent load_file(FileId file, size_t max_size) { return load_range(file, 0, max_size); }
+  /// Starts reading a range that load_range will ask for.
+  virtual void prefetch_range(FileId /*file*/, uint64_t /*offset*/, size_t /*size*/) {}
   /// Creates `file` with `size` zero bytes, all written.
   virtual void create_file(FileId file, size_t size) = 0;
   /// The removal is durable when this returns.

@@ -15,13 +15,21 @@ constexpr size_t kSparseDivisor = 64;
 /// fraction of it, it needs kMinRetentionFreeSegmentCount free segments.
 constexpr size_t kFewRecordsDivisor = 16;
 constexpr size_t kMinRetentionFreeSegmentCount = 5;
+/// While space is not short, a segment is retained only if that frees this many.
+constexpr size_t kMinSparseSegmentsPerRetention = 3;
+/// Such a segment is copied instead if at most this fraction of it is live.
+constexpr size_t kCopiedHeadDivisor = 8;
 /// Extents are read this many bytes at a time, or one at a time if they are larger.
 constexpr size_t kReadAheadBytes = 128U << 10;
 
 }  // namespace
 
-Compactor::Compactor(EventLoop& loop, LogStore& store, uint64_t damaged_sequence)
-    : store_(store), segments_(store.segments_), damaged_sequence_(damaged_sequence), task_(loop, [this] { run(); }) {
+Compactor::Compactor(EventLoop& loop, LogStore& store, const RecoveredLog& log)
+    : store_(store),
+      segments_(store.segments_),
+      suspect_sequence_(log.has_lost_records ? log.damaged_sequence : 0),
+      damaged_sequences_(log.damaged_sequences),
+      task_(loop, [this] { run(); }) {
   task_.schedule();
 }
 
@@ -52,57 +60,98 @@ void Compactor::run() {
 }
 
 void Compactor::free_damaged_segment(uint64_t sequence) {
-  damaged_sequence_ = std::max(damaged_sequence_, sequence);
+  damaged_sequences_.insert(sequence);
   segments_.seal_segments(sequence);
   task_.schedule();
 }
 
 std::optional<Compactor::Victim> Compactor::choose_victim() {
   const std::map<uint64_t, Segment>& retained = segments_.get_retained_segments();
-  if (!retained.empty() && retained.begin()->first <= damaged_sequence_) {
+  if (!retained.empty() && retained.begin()->first <= suspect_sequence_) {
     return Victim{retained.begin()->first};
+  }
+  std::erase_if(damaged_sequences_, [this](uint64_t sequence) { return !segments_.has_segment(sequence); });
+  if (!damaged_sequences_.empty() && retained.contains(*damaged_sequences_.begin())) {
+    return Victim{*damaged_sequences_.begin()};
   }
   const uint64_t head_sequence = segments_.get_head_sequence();
   const bool is_head_durable = head_sequence < get_sequence(segments_.get_durable_position());
-  if (head_sequence <= damaged_sequence_) {
+  if (!damaged_sequences_.empty()) {
     // A sealed segment may still have batches to write.
     const bool is_due = is_head_durable || segments_.get_durable_position() == segments_.get_end_position();
-    return is_due ? std::optional(Victim{head_sequence}) : std::nullopt;
+    return is_due ? std::optional(choose_head_victim()) : std::nullopt;
   }
   if (segments_.get_segment_count() <= kSmallSegmentCount) {
     return std::nullopt;
   }
-  // Partition records are not among the live bytes, but freeing their segments early would only write them again.
-  const bool may_free_early = segments_.get_segment_count() >
-                              kSmallSegmentCount + store_.compute_max_header_bytes() / segments_.get_segment_bytes();
-  const size_t sparse_bytes = segments_.get_segment_bytes() / kSparseDivisor;
-  if (may_free_early && is_head_durable && segments_.get_segment(head_sequence).live_bytes <= sparse_bytes) {
+  const bool may_free_early =
+      is_head_durable && segments_.get_segment_count() - retained.size() > get_small_segment_count();
+  if (may_free_early && is_sparse(segments_.get_segment(head_sequence))) {
     return Victim{head_sequence};
   }
   if (const uint64_t last_sequence = get_sequence(segments_.get_end_position()); searched_sequence_ != last_sequence) {
     for (const auto& [sequence, segment] : retained) {
-      if (segment.live_bytes <= sparse_bytes) {
+      if (is_sparse(segment)) {
         return Victim{sequence};
       }
     }
+    dead_prefix_sequence_ = head_sequence <= dead_prefix_sequence_ ? dead_prefix_sequence_ : find_dead_prefix();
     searched_sequence_ = last_sequence;
+  }
+  if (may_free_early && head_sequence <= dead_prefix_sequence_) {
+    return choose_head_victim();
   }
   const bool is_space_short =
       segments_.get_max_segment_count() <= segments_.get_segment_count() + kStartFreeSegmentCount;
   return is_space_short ? choose_emptiest_segment(is_head_durable) : std::nullopt;
 }
 
+Compactor::Victim Compactor::choose_head_victim() {
+  const uint64_t sequence = segments_.get_head_sequence();
+  const Segment& head = segments_.get_segment(sequence);
+  return {sequence, sequence > suspect_sequence_ && !damaged_sequences_.contains(sequence) &&
+                        head.live_bytes > segments_.get_segment_bytes() / kCopiedHeadDivisor &&
+                        can_retain_segment(head, sum_header_bytes(sequence))};
+}
+
+uint64_t Compactor::find_dead_prefix() const {
+  const uint64_t head_sequence = segments_.get_head_sequence();
+  const size_t min_sparse_count = get_small_segment_count();
+  uint64_t last_sequence = 0;
+  size_t sparse_count = 0;
+  for (uint64_t sequence = head_sequence; sequence < get_sequence(segments_.get_durable_position()); ++sequence) {
+    if (is_sparse(segments_.get_segment(sequence)) && ++sparse_count > min_sparse_count &&
+        sparse_count >= (sequence - head_sequence + 1 - sparse_count) * kMinSparseSegmentsPerRetention) {
+      last_sequence = sequence;
+    }
+  }
+  return last_sequence;
+}
+
+bool Compactor::is_sparse(const Segment& segment) const {
+  return segment.live_bytes <= segments_.get_segment_bytes() / kSparseDivisor;
+}
+
+size_t Compactor::get_small_segment_count() const {
+  // Partition records are not among the live bytes, but freeing their segments early would only write them again.
+  return kSmallSegmentCount + store_.compute_max_header_bytes() / segments_.get_segment_bytes();
+}
+
+uint64_t Compactor::sum_header_bytes(uint64_t sequence) const {
+  uint64_t header_bytes = 0;
+  for (const PartitionCopy& copy : store_.partitions_) {
+    if (sequence == 0 || get_sequence(copy.record_position) == sequence) {
+      header_bytes += LogStore::compute_header_bytes(copy);
+    }
+  }
+  return header_bytes;
+}
+
 std::optional<Compactor::Victim> Compactor::choose_emptiest_segment(bool is_head_durable) {
   const uint64_t head_sequence = segments_.get_head_sequence();
   const Segment& head = segments_.get_segment(head_sequence);
   // Partition records are copied too. A head that is full of them must not pass for the emptiest segment.
-  uint64_t head_header_bytes = 0;
-  uint64_t total_header_bytes = 0;
-  for (const PartitionCopy& copy : store_.partitions_) {
-    const uint64_t header_bytes = LogStore::compute_header_bytes(copy);
-    head_header_bytes += get_sequence(copy.record_position) == head_sequence ? header_bytes : 0;
-    total_header_bytes += header_bytes;
-  }
+  const uint64_t head_header_bytes = sum_header_bytes(head_sequence);
   std::optional<Victim> victim = is_head_durable ? std::optional(Victim{head_sequence}) : std::nullopt;
   uint64_t live_bytes = is_head_durable ? head.live_bytes + head_header_bytes : UINT64_MAX;
   for (const auto& [sequence, segment] : segments_.get_retained_segments()) {
@@ -112,7 +161,7 @@ std::optional<Compactor::Victim> Compactor::choose_emptiest_segment(bool is_head
     }
   }
   const bool may_retain = is_head_durable && can_retain_segment(head, head_header_bytes);
-  const uint64_t mean_bytes = (sum_live_bytes() + total_header_bytes) / segments_.get_segment_count();
+  const uint64_t mean_bytes = (sum_live_bytes() + sum_header_bytes(0)) / segments_.get_segment_count();
   return may_retain && live_bytes > mean_bytes ? Victim{head_sequence, true} : victim;
 }
 

@@ -18,8 +18,9 @@ class DamageTracker {
   void forget_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index);
 
   bool has_damage() const { return has_damage_; }
+  bool has_unexplained_damage() const { return !unexplained_ranges_.empty(); }
   /// Whether records other than fragments and the missing entries may be lost.
-  bool has_unknown_loss() const { return has_unknown_loss_ || !unexplained_ranges_.empty(); }
+  bool has_unknown_loss() const { return has_unknown_loss_ || has_unexplained_damage(); }
   /// Their epochs, by partition and index.
   const std::map<std::pair<PartitionId, EntryIndex>, uint32_t>& get_missing_entries() const { return missing_entries_; }
 

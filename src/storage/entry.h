@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "storage/entry_header.h"
+#include "storage/log_space.h"
 #include "storage/segment_format.h"
 
 namespace eagerpipe {
@@ -23,8 +24,8 @@ struct Extent {
 struct Entry {
   /// Zero until the entry is finished, except that `payload_bytes` is the total of the extents.
   EntryFields fields;
-  /// The releases, then the metadata.
-  absl::InlinedVector<uint8_t, 88> tail;
+  /// The releases, then the metadata. It is not inline, because a result's would exceed any size that suits a chunk's.
+  Bytes tail;
   /// Consecutive from payload offset 0.
   absl::InlinedVector<Extent, 1> extents;
   uint64_t payload_id = 0;
@@ -40,6 +41,10 @@ struct Entry {
   /// Sets `fields` and `tail` from their concatenation, or throws FormatError.
   void parse_descriptor(ByteView descriptor);
 
+  /// The space that the entry takes from the log's limit.
+  uint64_t get_charge() const {
+    return kEntryChargeBytes + fields.metadata_bytes + (is_absent ? 0 : get_payload_charge(fields.payload_bytes));
+  }
   Release get_release(size_t release_index) const {
     return read_object<Release>(ByteView(tail).subspan(release_index * sizeof(Release)));
   }
@@ -47,6 +52,9 @@ struct Entry {
     return {fields.index, fields.key, fields.payload_bytes, ByteView(tail).last(fields.metadata_bytes)};
   }
 };
+
+// With its reference counts, an entry fills a size class of the allocator.
+static_assert(sizeof(Entry) <= 112);
 
 using EntryPointer = std::shared_ptr<Entry>;
 

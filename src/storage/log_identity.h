@@ -8,6 +8,8 @@
 
 namespace eagerpipe {
 
+enum class LogRecordType : uint8_t;
+
 /// Epochs and indexes start at 1 in every cluster and role, so only this tells a foreign log from a later copy.
 struct LogIdentity {
   uint64_t cluster_id = 0;
@@ -30,6 +32,8 @@ struct LogOwner {
   LogIdentity identity;
   /// If set, returns false for an entry that `identity.role` cannot have written. It checks a log without an identity.
   std::function<bool(const EntryView&)> is_own_entry;
+  /// If set, converts the body of a record of an earlier version (src/migration).
+  std::function<Bytes(LogRecordType type, uint8_t version, ByteView body)> upgrade_record;
 
   // These two throw Error (kBadConfiguration) if the log belongs to another shard.
   void verify_identity(const LogIdentity& stored) const;

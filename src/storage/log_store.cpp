@@ -18,28 +18,20 @@ constexpr size_t kMaxSpareEntryCount = 8192;
 /// Partition records are not charged. This fraction of the limit is left for them above SpaceLimit::kPhysical.
 constexpr uint64_t kLimitBytesPerHeaderByte = 16;
 
-uint64_t get_charge(const Entry& entry) {
-  return kEntryChargeBytes + entry.fields.metadata_bytes +
-         (entry.is_absent ? 0 : get_payload_charge(entry.fields.payload_bytes));
-}
-
 size_t get_record_bytes(const Entry& entry) {
   return sizeof(RecordPrefix) + sizeof(EntryRecord) + sizeof entry.fields + entry.tail.size();
 }
 
 /// Includes the record's item in a summary.
-size_t get_partition_record_bytes(size_t branch_count, bool has_holes) {
-  return sizeof(RecordPrefix) + sizeof(PartitionRecord) +
-         (has_holes || branch_count > 0 ? sizeof(SegmentGapRecord) : 0) + branch_count * sizeof(Branch) +
+size_t get_partition_record_bytes(size_t branch_count) {
+  return sizeof(RecordPrefix) + sizeof(PartitionRecord) + branch_count * sizeof(Branch) +
          RecordSummary::Item::kEncodedBytes;
 }
 
 uint64_t sum_charges(const std::vector<PartitionCopy>& partitions) {
   uint64_t charge = 0;
   for (const PartitionCopy& partition : partitions) {
-    for (const auto& [index, entry] : partition.get_entries()) {
-      charge += get_charge(*entry);
-    }
+    charge += partition.used_bytes;
   }
   return charge;
 }
@@ -69,8 +61,8 @@ size_t compute_max_branch_count(uint64_t limit_bytes, size_t partition_count) {
 }  // namespace
 
 LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes,
-                   const LogOwner& owner)
-    : LogStore(loop, pool, disk, recover_log(disk, owner), limit_bytes) {
+                   const LogOwner& owner, uint64_t verified_bytes)
+    : LogStore(loop, pool, disk, recover_log(disk, owner, verified_bytes), limit_bytes, verified_bytes) {
   segments_.prepare_files(preallocated_bytes);
   if (owner.identity != segments_.get_identity()) {
     // The log may be of an earlier release, which must be able to read it if the cluster refuses the upgrade.
@@ -78,24 +70,31 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit
   }
 }
 
-LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes)
+LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes,
+                   uint64_t verified_bytes)
     : disk_(disk),
       loss_marker_(disk, log),
       partitions_(std::move(log.partitions)),
       used_bytes_(sum_charges(partitions_)),
       limit_bytes_(fit_limit(limit_bytes, log.layout.label.limit_bytes, used_bytes_)),
-      segments_(loop, pool, disk, std::move(log.layout), limit_bytes_,
-                [this] {
-                  reader_.handle_progress();
-                  compactor_->run();
-                  if (progress_handler_) {
-                    progress_handler_();
-                  }
-                }),
+      segments_(
+          loop, pool, disk, std::move(log.layout), limit_bytes_,
+          [this] {
+            reader_.handle_progress();
+            compactor_->run();
+            if (progress_handler_) {
+              progress_handler_();
+            }
+          },
+          // A log that is verified whole at each start needs no index. Indexes are not charged, so a log that is nearly
+          // full needs their space.
+          [this, verified_bytes] {
+            return limit_bytes_ > verified_bytes && used_bytes_ <= get_space_bytes(limit_bytes_, SpaceLimit::kBackfill);
+          }),
       read_health_(loop),
       reader_(loop, pool, disk, segments_, read_health_, [this](Entry& entry) { mark_corrupt(entry); }),
-      compactor_(std::make_unique<Compactor>(loop, *this, log.damaged_sequence)),
-      scrubber_(std::make_unique<Scrubber>(loop, *this)) {
+      compactor_(std::make_unique<Compactor>(loop, *this, log)),
+      scrubber_(std::make_unique<Scrubber>(loop, *this, log.unverified_sequence)) {
   if (log.damaged_sequence != 0) {
     spdlog::error("the log is corrupt in segment {}; its partitions are restored from their other holders",
                   log.damaged_sequence);
@@ -103,7 +102,6 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
   ensure_partition_count(partitions_.size());
   for (PartitionCopy& partition : partitions_) {
     for (const auto& [index, entry] : partition.get_entries()) {
-      partition.used_bytes += get_charge(*entry);
       add_live_bytes(entry->record_position, get_record_bytes(*entry));
       register_entry(*entry, entry->record_position);
       for (const Extent& extent : entry->extents) {
@@ -235,23 +233,21 @@ uint64_t LogStore::get_scrubbed_bytes() const {
 
 uint64_t LogStore::compute_max_header_bytes() const {
   const size_t branch_count = compute_max_branch_count(limit_bytes_, std::max<size_t>(partitions_.size(), 1));
-  return partitions_.size() * get_partition_record_bytes(branch_count, true);
+  return partitions_.size() * get_partition_record_bytes(branch_count);
 }
 
 uint64_t LogStore::compute_header_bytes(const PartitionCopy& copy) {
-  return copy.header == CopyHeader{} ? 0 : get_partition_record_bytes(copy.header.branches.size(), copy.has_holes());
+  return copy.header == CopyHeader{} ? 0 : get_partition_record_bytes(copy.header.branches.size());
 }
 
 void LogStore::write_partition_record(PartitionId partition) {
   PartitionCopy& copy = partitions_[partition];
   const CopyHeader& header = copy.header;
-  const PartitionRecord record{header.last_index, header.committed_index, header.epoch, partition, copy.has_holes()};
-  const SegmentGapRecord gap{header.gap.first_index, header.gap.last_index, header.gap.last_epoch};
+  const PartitionRecord record{header.last_index, header.committed_index, header.epoch,
+                               partition,         copy.has_holes(),       StoredGap::encode_gap(header.gap)};
   const ByteView branches(reinterpret_cast<const uint8_t*>(header.branches.data()),
                           header.branches.size() * sizeof(Branch));
-  copy.record_position = segments_.append_record(
-      LogRecordType::kPartition,
-      {view_object(record), copy.has_holes() || !branches.empty() ? view_object(gap) : ByteView{}, branches});
+  copy.record_position = segments_.append_record(LogRecordType::kPartition, {view_object(record), branches});
   copy.end_position = segments_.get_end_position();
   copy.logged_header = header;
   copy.has_logged_holes = copy.has_holes();
@@ -295,8 +291,8 @@ void LogStore::insert_entry(EntryPointer entry) {
     register_entry(*entry, extent.position);
   }
   write_entry_record(*entry);
-  used_bytes_ += get_charge(*entry);
-  copy.used_bytes += get_charge(*entry);
+  used_bytes_ += entry->get_charge();
+  copy.used_bytes += entry->get_charge();
   copy.header.last_index = std::max(copy.header.last_index, entry->fields.index);
   copy.end_position = segments_.get_end_position();
   if (entry->is_corrupt) {
@@ -349,8 +345,8 @@ void LogStore::discard_extents(Entry& entry) {
 void LogStore::discard_entry(EntryPointer entry) {
   discard_extents(*entry);
   remove_live_bytes(entry->record_position, get_record_bytes(*entry));
-  used_bytes_ -= get_charge(*entry);
-  partitions_[entry->fields.partition].used_bytes -= get_charge(*entry);
+  used_bytes_ -= entry->get_charge();
+  partitions_[entry->fields.partition].used_bytes -= entry->get_charge();
   entry->is_live = false;
   if (entry.use_count() == 1 && spare_entries_.size() < kMaxSpareEntryCount) {
     spare_entries_.push_back(std::move(entry));

@@ -25,8 +25,9 @@ class Scrubber;
 class LogStore {
  public:
   /// Recovers the log from `disk`, which blocks. `limit_bytes` is raised if the recovered entries do not fit.
+  /// See recover_log for `verified_bytes`.
   LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes,
-           const LogOwner& owner = {});
+           const LogOwner& owner = {}, uint64_t verified_bytes = UINT64_MAX);
   ~LogStore();
 
   /// `handler` runs when the durable position has advanced, which is also when is_writable may have become true.
@@ -85,7 +86,8 @@ class LogStore {
   friend class PayloadWriter;
   friend class Scrubber;
 
-  LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes);
+  LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes,
+           uint64_t verified_bytes);
 
   /// The space that one record of each partition can take.
   uint64_t compute_max_header_bytes() const;

@@ -3,7 +3,7 @@
 namespace eagerpipe {
 
 LossMarker::LossMarker(Disk& disk, const RecoveredLog& log) : disk_(disk) {
-  const bool is_lost = (log.layout.files.empty() && log.layout.free_files.empty()) || log.has_lost_records;
+  const bool is_lost = (log.layout.segments.empty() && log.layout.free_files.empty()) || log.has_lost_records;
   is_set_ = is_lost || log.has_loss_marker;
   if (is_lost) {
     disk_.create_file(kLossMarkerFile, 0);

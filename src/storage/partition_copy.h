@@ -43,7 +43,7 @@ class PartitionCopy {
   /// The position of the last partition record, and the position after the last record of any type.
   LogPosition record_position = 0;
   LogPosition end_position = 0;
-  /// The charges of the live entries. The LogStore maintains it.
+  /// The charges of the live entries. Recovery sets it, and the LogStore maintains it.
   uint64_t used_bytes = 0;
 
   /// For scans. An entry that is inserted later may be missing from the result.

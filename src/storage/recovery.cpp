@@ -2,13 +2,14 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
-#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include "base/error.h"
-#include "storage/damage_tracker.h"
+#include "storage/record_replayer.h"
+#include "storage/segment_index.h"
 
 namespace eagerpipe {
 namespace {
@@ -21,11 +22,8 @@ struct SegmentFile {
   FileId file = 0;
   BatchRecord header;
   SegmentLabel label;
-};
-
-struct Fragment {
-  Extent extent;
-  bool is_damaged = false;
+  /// False if `header` comes from a later batch record.
+  bool is_first_record_intact = false;
 };
 
 bool is_zero(ByteView bytes) {
@@ -42,16 +40,14 @@ bool is_zero(ByteView bytes) {
 
 class LogScanner {
  public:
-  LogScanner(Disk& disk, const LogOwner& owner) : disk_(disk), owner_(owner) {}
+  LogScanner(Disk& disk, const LogOwner& owner, uint64_t verified_bytes)
+      : disk_(disk), owner_(owner), verified_bytes_(verified_bytes), replayer_(log_, owner), indexes_(disk) {}
 
   RecoveredLog scan() && {
     identify_files();
     if (!segments_.empty()) {
       scan_segments();
-      for (PartitionCopy& partition : log_.partitions) {
-        partition.logged_header = partition.header;
-      }
-      add_gaps_of_missing_entries();
+      replayer_.complete_records();
       complete_retention();
       scan_retained_segments();
     }
@@ -59,18 +55,7 @@ class LogScanner {
         max_unverified_sequence_ > last_sequence || header_error_) {
       record_damaged_segment(last_sequence);
     }
-    for (PartitionCopy& partition : log_.partitions) {
-      if (log_.has_lost_records) {
-        partition.header.gap = IndexGap::make_unbounded();
-      }
-      apply_committed_releases(partition);
-      attach_payloads(partition);
-      if (!log_.layout.label.identity.is_known()) {
-        for (const auto& [index, entry] : partition.get_entries()) {
-          owner_.verify_entry(entry->get_view());
-        }
-      }
-    }
+    replayer_.complete_partitions();
     return std::move(log_);
   }
 
@@ -78,6 +63,9 @@ class LogScanner {
   void identify_files() {
     std::vector<FileId> files = disk_.list_files();
     log_.has_loss_marker = std::erase(files, kLossMarkerFile) > 0;
+    for (const FileId file : files) {
+      disk_.prefetch_range(file, 0, kHeaderBytes);
+    }
     // The labels come first, because any of them may exclude any file.
     std::map<FileId, FileContent> prefixes;
     for (const FileId file : files) {
@@ -127,7 +115,8 @@ class LogScanner {
     }
     has_readable_bytes_ |= content.failure.byte_count < content.bytes.size();
     std::optional<BatchRecord> header = parse_segment_header(content.bytes);
-    if (header) {
+    const bool is_first_record_intact = header.has_value();
+    if (is_first_record_intact) {
       // The first read may have failed.
       apply_label(content.bytes);
     } else {
@@ -136,7 +125,8 @@ class LogScanner {
       header = repeated.header;
     }
     if (header) {
-      const SegmentFile segment{file, *header, parse_segment_label(content.bytes, header->salt)};
+      const SegmentFile segment{file, *header, parse_segment_label(content.bytes, header->salt),
+                                is_first_record_intact};
       if (!segments_.try_emplace(header->sequence, segment).second) {
         max_repeated_sequence_ = std::max(max_repeated_sequence_, header->sequence);
         log_.layout.label.excluded_files.push_back(file);
@@ -184,29 +174,53 @@ class LogScanner {
       record_damaged_segment(segment->first);
     }
     verify_segment_chain();
-    for (; segment->first != last_sequence; ++segment) {
-      scan_sealed_segment(segment->second, std::next(segment)->second.header);
+    // The last segment has no index, so it takes its share of `verified_bytes_` even if that is too small.
+    verified_bytes_ -= std::min<uint64_t>(verified_bytes_, last_batch_offset);
+    uint64_t first_verified_sequence = last_sequence;
+    for (auto later = std::prev(segments_.end());
+         later != segment && take_verified_bytes(later->second.header.previous_segment_bytes); --later) {
+      first_verified_sequence = std::prev(later)->first;
     }
-    log_.layout.files.emplace_back(last.file);
-    log_.layout.segment_sizes.push_back(scan_segment(last.header, last_bytes, last_batch_offset));
+    for (auto sealed = segment; sealed->first != last_sequence; ++sealed) {
+      const SegmentFile& next = std::next(sealed)->second;
+      request_index(sealed->second, get_index_location(sealed->second, next), sealed->first >= first_verified_sequence);
+    }
+    for (; segment->first != last_sequence; ++segment) {
+      scan_sealed_segment(segment->second, std::next(segment)->second);
+    }
+    log_.layout.segments.push_back({last.file, scan_segment(last.header, last_bytes, last_batch_offset)});
   }
 
-  void add_gaps_of_missing_entries() {
-    log_.has_lost_records |= damage_.has_unknown_loss();
-    for (const auto& [entry, epoch] : damage_.get_missing_entries()) {
-      const auto [partition, index] = entry;
-      CopyHeader& header = get_partition(partition).header;
-      header.gap = header.gap.unite({index, index, epoch});
-      header.last_index = std::max(header.last_index, index);
-    }
+  /// Returns whether a segment of `size` bytes is verified. Calls go from the newest segment to the oldest.
+  bool take_verified_bytes(uint64_t size) {
+    const bool is_verified = size <= verified_bytes_;
+    verified_bytes_ = is_verified ? verified_bytes_ - size : 0;
+    return is_verified;
+  }
+
+  static IndexLocation get_index_location(const SegmentFile& segment, const SegmentFile& next) {
+    return next.header.sequence == segment.header.sequence + 1 ? next.label.previous_index : IndexLocation{};
+  }
+
+  void request_index(const SegmentFile& segment, IndexLocation location, bool is_verified) {
+    // A damaged label is a loss of records, which only a scan reports.
+    const bool is_scanned = is_verified || !segment.is_first_record_intact;
+    indexes_.add_segment(segment.file, segment.header.salt, is_scanned ? IndexLocation{} : location);
+  }
+
+  /// Reads the next requested index, which is that of segment `sequence`. Returns false if the segment needs a scan.
+  bool read_index(uint64_t sequence, SegmentIndexReader::Visitor visitor) {
+    const bool is_read = indexes_.read_next_index(visitor);
+    log_.unverified_sequence = std::max(log_.unverified_sequence, is_read ? sequence : 0);
+    return is_read;
   }
 
   /// A crash may have come between a retention record and the batch that moves the head past that segment.
   void complete_retention() {
     SegmentLayout& layout = log_.layout;
-    for (; layout.files.size() > 1 && layout.retained_segments.contains(layout.head_sequence); ++layout.head_sequence) {
-      layout.files.pop_front();
-      layout.segment_sizes.pop_front();
+    for (; layout.segments.size() > 1 && layout.retained_segments.contains(layout.head_sequence);
+         ++layout.head_sequence) {
+      layout.segments.pop_front();
     }
     layout.retained_segments.erase(layout.retained_segments.lower_bound(layout.head_sequence),
                                    layout.retained_segments.end());
@@ -220,63 +234,69 @@ class LogScanner {
       const auto& [sequence, segment] = *found;
       if (log_.has_lost_records) {
         // Its retention record may be among them.
-        layout.retained_segments.try_emplace(sequence, RetainedSegment{.size = disk_.get_file_size(segment.file)});
+        layout.retained_segments.try_emplace(sequence, StoredSegment{.size = disk_.get_file_size(segment.file)});
       }
       if (const auto retained = layout.retained_segments.find(sequence); retained != layout.retained_segments.end()) {
         retained->second.file = segment.file;
-        scan_fragments(segment, std::min(retained->second.size, kMaxFileBytes));
+        request_index(segment, retained->second.index, take_verified_bytes(retained->second.size));
       } else {
         layout.free_files.push_back(segment.file);
       }
     }
-    for (const auto& [sequence, retained] : layout.retained_segments) {
-      if (!retained.file) {
-        record_lost_fragments(sequence);
+    for (const auto& [sequence, retained] : std::views::reverse(layout.retained_segments)) {
+      if (retained.file) {
+        scan_retained_segment(segments_.at(sequence), std::min(retained.size, kMaxFileBytes));
+      } else {
+        replayer_.record_lost_fragments(sequence);
       }
     }
   }
 
-  void scan_fragments(const SegmentFile& segment, size_t size) {
+  void scan_retained_segment(const SegmentFile& segment, size_t size) {
     const BatchRecord& header = segment.header;
+    const auto apply_item = [&](size_t offset, const ParsedRecord& record) {
+      replayer_.apply_retained_record(record, make_position(header.sequence, offset), false);
+    };
+    if (read_index(header.sequence, apply_item)) {
+      return;
+    }
     const Bytes bytes = load_segment(segment.file, size).bytes;
     size_t offset = 0;
     size_t parsed_bytes = 0;
     while (offset < bytes.size()) {
       const auto record = parse_record(bytes, header.salt, offset);
-      if (record && record->type == LogRecordType::kFragment) {
-        if (const auto fragment = read_object<FragmentRecord>(record->body);
-            !fragments_.contains({fragment.payload_id, fragment.payload_offset})) {
-          add_fragment(fragment, make_position(header.sequence, offset), !record->is_payload_intact());
-        }
+      if (record) {
+        replayer_.apply_retained_record(*record, make_position(header.sequence, offset), !record->is_payload_intact());
       }
       parsed_bytes += record ? record->get_size() : 0;
       offset = record ? offset + record->get_size() : find_next_record(bytes, header.salt, offset);
     }
     if (parsed_bytes != size) {
-      record_lost_fragments(header.sequence);
+      replayer_.record_lost_fragments(header.sequence);
     }
   }
 
-  void record_lost_fragments(uint64_t sequence) {
-    has_lost_fragments_ = true;
-    log_.damaged_sequence = std::max(log_.damaged_sequence, sequence);
-  }
-
-  void scan_sealed_segment(const SegmentFile& segment, const BatchRecord& next) {
+  void scan_sealed_segment(const SegmentFile& segment, const SegmentFile& next) {
     // Only damage leaves a gap, and only bytes that were never a log leave one this long.
     constexpr uint64_t kMaxGapSegments = 1U << 16;
-    const uint64_t gap = next.sequence - segment.header.sequence - 1;
+    const uint64_t sequence = segment.header.sequence;
+    const uint64_t gap = next.header.sequence - sequence - 1;
     if (gap > kMaxGapSegments) {
-      throw FormatError("the log's segment numbers jump from " + std::to_string(segment.header.sequence) + " to " +
-                        std::to_string(next.sequence));
+      throw FormatError(fmt::format("the log's segment numbers jump from {} to {}", sequence, next.header.sequence));
     }
-    log_.layout.files.emplace_back(segment.file);
-    log_.layout.files.resize(log_.layout.files.size() + gap);
-    const size_t size = gap > 0 ? kMaxFileBytes : std::min<uint64_t>(next.previous_segment_bytes, kMaxFileBytes);
-    log_.layout.segment_sizes.push_back(size);
-    log_.layout.segment_sizes.resize(log_.layout.files.size());
+    const size_t size = gap > 0 ? kMaxFileBytes : std::min<uint64_t>(next.header.previous_segment_bytes, kMaxFileBytes);
+    log_.layout.segments.push_back({segment.file, size, get_index_location(segment, next)});
+    log_.layout.segments.resize(log_.layout.segments.size() + gap);
+    const auto apply_item = [&](size_t offset, const ParsedRecord& record) {
+      replayer_.apply_record(record, make_position(sequence, offset), false);
+    };
+    if (replayer_.needs_summary()) {
+      indexes_.skip_next_index();
+    } else if (read_index(sequence, apply_item)) {
+      return;
+    }
     if (scan_segment(segment.header, load_segment(segment.file, size).bytes, size) != size) {
-      record_damaged_segment(next.sequence - 1);
+      record_damaged_segment(next.header.sequence - 1);
     }
   }
 
@@ -290,176 +310,28 @@ class LogScanner {
         break;
       }
       if (record) {
-        apply_record(*record, make_position(header.sequence, offset), !is_intact);
+        replayer_.apply_record(*record, make_position(header.sequence, offset), !is_intact);
         offset += record->get_size();
       } else {
         const size_t damaged_offset = std::exchange(offset, find_next_record(bytes, header.salt, offset));
-        damage_.add_damage(make_position(header.sequence, damaged_offset), make_position(header.sequence, offset));
-        record_lost_fragments(header.sequence);
+        replayer_.add_damage(make_position(header.sequence, damaged_offset), make_position(header.sequence, offset));
       }
     }
     return offset;
   }
 
-  void apply_record(const ParsedRecord& record, LogPosition position, bool is_payload_damaged) {
-    switch (record.type) {
-      case LogRecordType::kBatch:
-      case LogRecordType::kPadding:
-        break;
-      case LogRecordType::kSummary:
-        if (damage_.has_damage()) {
-          damage_.apply_summary(decode<RecordSummary>(record.body));
-        }
-        break;
-      case LogRecordType::kFragment:
-        add_fragment(read_object<FragmentRecord>(record.body), position, is_payload_damaged);
-        break;
-      case LogRecordType::kEntry:
-        add_entry(record.body, position);
-        break;
-      case LogRecordType::kPartition:
-        set_header(record.body, position);
-        break;
-      case LogRecordType::kDrop: {
-        const auto drop = read_object<DropRecord>(record.body);
-        get_partition(drop.partition).remove_range(drop.first_index, drop.end_index, [](const EntryPointer&) {});
-        // A dropped entry releases nothing.
-        PartitionCopy::Entries& releasing_entries = releasing_entries_[drop.partition];
-        releasing_entries.erase(releasing_entries.lower_bound(drop.first_index),
-                                releasing_entries.lower_bound(std::max(drop.first_index, drop.end_index)));
-        damage_.forget_entries(drop.partition, drop.first_index, drop.end_index);
-        break;
-      }
-      case LogRecordType::kRetention:
-        if (const auto retention = read_object<RetentionRecord>(record.body); retention.size > 0) {
-          log_.layout.retained_segments[retention.sequence] = {.size = retention.size, .record_position = position};
-        } else {
-          log_.layout.retained_segments.erase(retention.sequence);
-        }
-        break;
-      default:
-        throw FormatError("a log record has the unknown type " + std::to_string(static_cast<int>(record.type)));
-    }
-  }
-
-  void set_header(ByteView body, LogPosition position) {
-    const auto record = read_object<PartitionRecord>(body);
-    IndexGap gap = record.has_holes != 0 ? IndexGap::make_unbounded() : IndexGap{};
-    if (body.size() >= sizeof record + sizeof(SegmentGapRecord)) {
-      const auto stored = read_object<SegmentGapRecord>(body.subspan(sizeof record));
-      gap = {stored.first_index, stored.last_index, static_cast<uint32_t>(stored.last_epoch)};
-    }
-    PartitionCopy& partition = get_partition(record.partition);
-    partition.header = {record.epoch, gap, record.last_index, record.committed_index};
-    for (size_t offset = sizeof record + sizeof(SegmentGapRecord); offset < body.size(); offset += sizeof(Branch)) {
-      partition.header.branches.push_back(read_object<Branch>(body.subspan(offset)));
-    }
-    partition.record_position = position;
-    partition.has_logged_holes = record.has_holes != 0;
-  }
-
-  void add_fragment(const FragmentRecord& record, LogPosition position, bool is_damaged) {
-    const LogPosition payload_position = position + sizeof(RecordPrefix) + sizeof record;
-    log_.damaged_sequence = std::max(log_.damaged_sequence, is_damaged ? get_sequence(position) : 0);
-    fragments_[{record.payload_id, record.payload_offset}] = {
-        {payload_position, record.payload_offset, record.size, record.crc}, is_damaged};
-  }
-
-  void add_entry(ByteView body, LogPosition position) {
-    const auto record = read_object<EntryRecord>(body);
-    auto entry = std::make_shared<Entry>();
-    entry->parse_descriptor(body.subspan(sizeof record));
-    entry->payload_id = record.payload_id;
-    entry->is_absent = record.payload_id == EntryRecord::kAbsentPayloadId;
-    entry->record_position = position;
-    PartitionCopy& partition = get_partition(entry->fields.partition);
-    const EntryIndex index = entry->fields.index;
-    partition.header.last_index = std::max(partition.header.last_index, index);
-    partition.header.committed_index = std::max(partition.header.committed_index, record.committed_index);
-    if (index == UINT64_MAX) {
-      throw FormatError("a log entry has the index " + std::to_string(index));
-    }
-    partition.remove_range(index, index + 1, [](const EntryPointer&) {});
-    damage_.forget_entries(entry->fields.partition, index, index + 1);
-    PartitionCopy::Entries& releasing_entries = releasing_entries_[entry->fields.partition];
-    if (entry->fields.release_count > 0) {
-      releasing_entries[index] = entry;
-    }
-    partition.insert(std::move(entry));
-    apply_logged_commit(partition, releasing_entries);
-  }
-
-  /// This keeps the scan's memory near that of the running log. After a lost drop record, the committed index may cover
-  /// an entry that was never committed.
-  void apply_logged_commit(PartitionCopy& partition, PartitionCopy::Entries& releasing_entries) const {
-    while (!log_.has_lost_records && !damage_.has_damage() && !releasing_entries.empty() &&
-           releasing_entries.begin()->first <= partition.header.committed_index) {
-      partition.apply_releases(*releasing_entries.begin()->second, [](const EntryPointer&) {});
-      releasing_entries.erase(releasing_entries.begin());
-    }
-  }
-
-  /// A copy of an entry can follow the entry that releases it, so releases are applied again after the scan.
-  static void apply_committed_releases(PartitionCopy& partition) {
-    std::vector<EntryPointer> releasing_entries;
-    for (const auto& [index, entry] : partition.get_entries()) {
-      if (index <= partition.header.committed_index && entry->fields.release_count > 0) {
-        releasing_entries.push_back(entry);
-      }
-    }
-    for (const EntryPointer& entry : releasing_entries) {
-      partition.apply_releases(*entry, [](const EntryPointer&) {});
-    }
-  }
-
-  void attach_payloads(PartitionCopy& partition) {
-    std::vector<EntryIndex> reclaimed_indexes;
-    for (const auto& [index, entry] : partition.get_entries()) {
-      const auto [payload_bytes, is_damaged] = attach_extents(*entry);
-      if (entry->is_absent || payload_bytes == entry->fields.payload_bytes) {
-        continue;
-      }
-      if (is_damaged || log_.has_lost_records || has_lost_fragments_ || partition.has_logged_holes ||
-          index > partition.header.committed_index) {
-        entry->extents.clear();
-        partition.mark_corrupt(*entry);
-      } else {
-        // Only a released entry loses fragments with its segment. The entry that released it is gone too.
-        reclaimed_indexes.push_back(index);
-      }
-    }
-    for (const EntryIndex index : reclaimed_indexes) {
-      partition.remove_range(index, index + 1, [](const EntryPointer&) {});
-    }
-  }
-
-  /// Returns the size of the payload's intact prefix, and whether a damaged fragment ends it.
-  std::pair<uint64_t, bool> attach_extents(Entry& entry) const {
-    uint64_t offset = 0;
-    while (!entry.is_absent && offset < entry.fields.payload_bytes) {
-      const auto fragment = fragments_.find({entry.payload_id, static_cast<uint32_t>(offset)});
-      if (fragment == fragments_.end() || fragment->second.is_damaged) {
-        return {offset, fragment != fragments_.end()};
-      }
-      entry.extents.push_back(fragment->second.extent);
-      offset += fragment->second.extent.size;
-    }
-    return {offset, false};
-  }
-
-  PartitionCopy& get_partition(PartitionId partition) {
-    log_.partitions.resize(std::max<size_t>(log_.partitions.size(), partition + 1));
-    return log_.partitions[partition];
-  }
-
   void record_damaged_segment(uint64_t sequence) {
     log_.has_lost_records = true;
-    log_.damaged_sequence = std::max(log_.damaged_sequence, sequence);
+    log_.add_damaged_segment(sequence);
   }
 
   Disk& disk_;
   const LogOwner& owner_;
+  /// What remains for segments that have an index.
+  uint64_t verified_bytes_;
   RecoveredLog log_;
+  RecordReplayer replayer_;
+  SegmentIndexReader indexes_;
   std::map<uint64_t, SegmentFile> segments_;
   uint64_t max_unverified_sequence_ = 0;
   /// The highest segment number that two files have.
@@ -469,20 +341,13 @@ class LogScanner {
   /// Why a file that may be the newest segment cannot be identified.
   std::error_code header_error_;
   bool has_readable_bytes_ = false;
-  DamageTracker damage_;
-  /// A record is damaged, or a retained segment is missing.
-  bool has_lost_fragments_ = false;
-  /// By payload identifier and offset.
-  absl::flat_hash_map<std::pair<uint64_t, uint32_t>, Fragment> fragments_;
-  /// By partition and index, the entries with releases that are not yet applied.
-  std::map<PartitionId, PartitionCopy::Entries> releasing_entries_;
 };
 
 }  // namespace
 
-RecoveredLog recover_log(Disk& disk, const LogOwner& owner) {
+RecoveredLog recover_log(Disk& disk, const LogOwner& owner, uint64_t verified_bytes) {
   try {
-    return LogScanner(disk, owner).scan();
+    return LogScanner(disk, owner, verified_bytes).scan();
   } catch (const FormatError& error) {
     throw Error(ExitCode::kFailure,
                 std::string("the log has valid checksums but was not written by this program: ") + error.what());

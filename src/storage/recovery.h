@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "runtime/disk.h"
@@ -13,24 +14,23 @@ namespace eagerpipe {
 /// The file of the LossMarker, which is no segment.
 inline constexpr FileId kLossMarkerFile = UINT32_MAX;
 
-struct RetainedSegment {
+struct StoredSegment {
   /// Null if it is lost.
   std::optional<FileId> file;
+  /// The valid bytes.
   size_t size = 0;
-  /// Of its RetentionRecord.
-  LogPosition record_position = 0;
+  IndexLocation index;
+  /// Of a retained segment's RetentionRecord.
+  LogPosition retention_position = 0;
 };
 
 /// Which files hold the log.
 struct SegmentLayout {
-  /// The sequence number of `files[0]`.
+  /// The sequence number of `segments[0]`.
   uint64_t head_sequence = 1;
-  /// Null for a segment that is lost.
-  std::deque<std::optional<FileId>> files;
-  /// The valid bytes of each of `files`.
-  std::deque<size_t> segment_sizes;
+  std::deque<StoredSegment> segments;
   /// By sequence number, which is below `head_sequence`.
-  std::map<uint64_t, RetainedSegment> retained_segments;
+  std::map<uint64_t, StoredSegment> retained_segments;
   std::vector<FileId> free_files;
   /// Above every file that exists or that a label excludes.
   FileId next_file = 0;
@@ -42,17 +42,27 @@ struct RecoveredLog {
   SegmentLayout layout;
   /// Indexed by PartitionId, up to the highest that has a record.
   std::vector<PartitionCopy> partitions;
-  /// The last segment in which synced bytes are damaged, or 0.
+  /// The segments in which synced bytes are damaged, and the last of them, or 0.
+  std::set<uint64_t> damaged_sequences;
   uint64_t damaged_sequence = 0;
   /// Some of that damage may have cost records that no summary names.
   bool has_lost_records = false;
   bool has_loss_marker = false;
+  /// The last segment of which only the index was read, or 0.
+  uint64_t unverified_sequence = 0;
+
+  void add_damaged_segment(uint64_t sequence) {
+    damaged_sequences.insert(sequence);
+    damaged_sequence = *damaged_sequences.rbegin();
+  }
 };
 
-/// Rebuilds the index and verifies every checksum. A torn last write ends the log. A damaged payload makes its entry
-/// corrupt, and a damaged entry record that a summary names is a gap. Any other damage, or a read error that may hide
-/// records, gives all partitions an unbounded gap. Throws Error if the log has another owner or a later version, or if
-/// the device fails every read.
-RecoveredLog recover_log(Disk& disk, const LogOwner& owner = {});
+/// Rebuilds the entries in memory. It reads and verifies the newest segments, as far as they fit into `verified_bytes`,
+/// and each segment without an intact index. Of the others it reads only the index.
+///
+/// A torn last write ends the log. A damaged payload makes its entry corrupt, and a damaged entry record that a summary
+/// names is a gap. Any other damage, or a read error that may hide records, gives all partitions an unbounded gap.
+/// Throws Error if the log has another owner or a later version, or if the device fails every read.
+RecoveredLog recover_log(Disk& disk, const LogOwner& owner = {}, uint64_t verified_bytes = UINT64_MAX);
 
 }  // namespace eagerpipe

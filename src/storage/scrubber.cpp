@@ -9,15 +9,20 @@
 namespace eagerpipe {
 namespace {
 
-/// More than the largest record. With kPartInterval, the rate is about 4 MiB/s.
+/// More than the largest record. With kMaxPartInterval, the rate is about 4 MiB/s.
 constexpr size_t kPartBytes = 272U << 10;
-constexpr Duration kPartInterval = 60ms;
+constexpr Duration kMaxPartInterval = 60ms;
+constexpr double kFirstPassBytesPerS = 64U << 20;
 
 }  // namespace
 
-Scrubber::Scrubber(EventLoop& loop, LogStore& store)
-    : store_(store), segments_(store.segments_), timer_(loop, [this] { read_next_part(); }) {
-  timer_.start_after(kPassInterval);
+Scrubber::Scrubber(EventLoop& loop, LogStore& store, uint64_t unverified_sequence)
+    : loop_(loop),
+      store_(store),
+      segments_(store.segments_),
+      pass_end_position_(unverified_sequence > 0 ? make_position(unverified_sequence + 1, 0) : 0),
+      timer_(loop, [this] { read_next_part(); }) {
+  timer_.start_after(unverified_sequence > 0 ? 0s : kPassInterval);
 }
 
 void Scrubber::read_next_part() {
@@ -26,18 +31,30 @@ void Scrubber::read_next_part() {
     const Segment& segment = segments_.get_segment(get_sequence(position_));
     if (segment.file && get_offset(position_) < segment.durable_bytes) {
       const size_t size = std::min(kPartBytes, segment.durable_bytes - get_offset(position_));
-      store_.reader_.read_segment(position_, size, [this](const Slice& data) {
+      store_.reader_.read_segment(position_, size, [this, start_time = loop_.get_time()](const Slice& data) {
+        const uint64_t previous_bytes = scrubbed_bytes_;
         if (!data.empty()) {
           verify_part(data.get_bytes());
         }
-        timer_.start_after(kPartInterval);
+        // A slow device gets at least half of its time for other work.
+        const Duration read_duration = loop_.get_time() - start_time;
+        const Duration pause = compute_part_interval(scrubbed_bytes_ - previous_bytes) - read_duration;
+        timer_.start_after(std::min(kMaxPartInterval, std::max(pause, read_duration)));
       });
       return;
     }
   }
   position_ = 0;
+  is_first_pass_ = false;
   pass_end_position_ = segments_.get_segment_count() > 0 ? segments_.get_durable_position() : 0;
   timer_.start_after(kPassInterval);
+}
+
+Duration Scrubber::compute_part_interval(uint64_t verified_bytes) const {
+  const auto log_bytes = static_cast<double>(segments_.get_segment_count() * segments_.get_segment_bytes());
+  const double bytes_per_s =
+      std::max(log_bytes / to_seconds(kMaxPassDuration), is_first_pass_ ? kFirstPassBytesPerS : 1);
+  return from_seconds(static_cast<double>(verified_bytes) / bytes_per_s);
 }
 
 void Scrubber::verify_part(ByteView bytes) {

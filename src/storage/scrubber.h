@@ -13,12 +13,18 @@ class Scrubber {
   /// segments within this time is never read.
   static constexpr Duration kPassInterval = 10s;
 
-  Scrubber(EventLoop& loop, LogStore& store);
+  /// A pass through a large log takes this long.
+  static constexpr Duration kMaxPassDuration = 20h;
+
+  /// The start has not verified the segments up to `unverified_sequence`, so a fast pass through them begins at once.
+  Scrubber(EventLoop& loop, LogStore& store, uint64_t unverified_sequence);
 
   uint64_t get_scrubbed_bytes() const { return scrubbed_bytes_; }
 
  private:
   void read_next_part();
+  /// The time from the start of a read of `verified_bytes` to the start of the next.
+  Duration compute_part_interval(uint64_t verified_bytes) const;
   /// `bytes` start with the record at `position_`, which advances past the whole records among them.
   void verify_part(ByteView bytes);
   /// The segment at `position_` is damaged.
@@ -26,11 +32,12 @@ class Scrubber {
   void mark_payload_corrupt(LogPosition position);
   void skip_segment() { position_ = make_position(segments_.find_next_sequence(get_sequence(position_) + 1), 0); }
 
+  EventLoop& loop_;
   LogStore& store_;
   SegmentLog& segments_;
   LogPosition position_ = 0;
-  /// 0 at first, because the scan at start has just verified the log.
-  LogPosition pass_end_position_ = 0;
+  LogPosition pass_end_position_;
+  bool is_first_pass_ = true;
   /// The salt of the segment at `position_`.
   uint64_t salt_ = 0;
   uint64_t scrubbed_bytes_ = 0;

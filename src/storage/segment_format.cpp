@@ -32,6 +32,24 @@ std::optional<BatchRecord> parse_header_of_any_version(ByteView segment, size_t 
   return header;
 }
 
+struct PayloadHeader {
+  uint32_t size = 0;
+  uint32_t crc = 0;
+};
+
+/// `record` is a fragment or an index record. Null if its body is malformed.
+std::optional<PayloadHeader> parse_payload_header(const ParsedRecord& record) {
+  if (record.type == LogRecordType::kIndex && record.body.size() >= sizeof(IndexRecord)) {
+    const auto index = read_object<IndexRecord>(record.body);
+    return PayloadHeader{index.size, index.crc};
+  }
+  if (record.type == LogRecordType::kFragment && record.body.size() == sizeof(FragmentRecord)) {
+    const auto fragment = read_object<FragmentRecord>(record.body);
+    return fragment.size > 0 ? std::optional(PayloadHeader{fragment.size, fragment.crc}) : std::nullopt;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 uint32_t compute_record_crc(ByteView record, uint64_t salt, size_t offset) {
@@ -39,7 +57,7 @@ uint32_t compute_record_crc(ByteView record, uint64_t salt, size_t offset) {
 }
 
 bool ParsedRecord::is_payload_intact() const {
-  return payload.empty() || compute_crc32c(payload) == read_object<FragmentRecord>(body).crc;
+  return payload.empty() || compute_crc32c(payload) == payload_crc;
 }
 
 std::optional<ParsedRecord> parse_leading_record(ByteView bytes, uint64_t salt, size_t offset) {
@@ -52,14 +70,14 @@ std::optional<ParsedRecord> parse_leading_record(ByteView bytes, uint64_t salt, 
       compute_record_crc(bytes.first(size), salt, offset) != prefix.crc) {
     return std::nullopt;
   }
-  ParsedRecord record{.type = prefix.type, .body = bytes.subspan(sizeof prefix, prefix.body_bytes)};
-  if (prefix.type == LogRecordType::kFragment) {
-    const size_t payload_bytes =
-        record.body.size() == sizeof(FragmentRecord) ? read_object<FragmentRecord>(record.body).size : 0;
-    if (payload_bytes == 0 || payload_bytes > std::min(kMaxFragmentBytes, bytes.size() - size)) {
+  ParsedRecord record{prefix.type, prefix.version, bytes.subspan(sizeof prefix, prefix.body_bytes)};
+  if (prefix.type == LogRecordType::kFragment || prefix.type == LogRecordType::kIndex) {
+    const std::optional<PayloadHeader> payload = parse_payload_header(record);
+    if (!payload || payload->size > std::min(kMaxFragmentBytes, bytes.size() - size)) {
       return std::nullopt;
     }
-    record.payload = bytes.subspan(size, payload_bytes);
+    record.payload = bytes.subspan(size, payload->size);
+    record.payload_crc = payload->crc;
   } else if (prefix.type == LogRecordType::kPadding && record.body.size() == sizeof(PaddingRecord)) {
     record.padding_bytes = read_object<PaddingRecord>(record.body).size;
     if (record.padding_bytes > bytes.size() - size) {
@@ -113,8 +131,9 @@ size_t find_next_record(ByteView segment, uint64_t salt, size_t offset) {
   while (++offset + sizeof(RecordPrefix) < segment.size()) {
     // Few offsets pass these bounds, so the search takes linear time and a checksum hardly ever matches by chance.
     const auto prefix = read_object<RecordPrefix>(segment.subspan(offset));
-    if (prefix.type >= LogRecordType::kBatch && prefix.type <= LogRecordType::kSummary &&
-        prefix.body_bytes < kEntryReservationBytes && parse_record(segment, salt, offset)) {
+    if (prefix.type >= LogRecordType::kBatch && prefix.type <= LogRecordType::kIndex &&
+        prefix.version <= get_record_version(prefix.type) && prefix.body_bytes < kEntryReservationBytes &&
+        parse_record(segment, salt, offset)) {
       return offset;
     }
   }

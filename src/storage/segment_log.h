@@ -13,6 +13,7 @@
 #include "runtime/event_loop.h"
 #include "storage/entry.h"
 #include "storage/recovery.h"
+#include "storage/segment_index.h"
 
 namespace eagerpipe {
 
@@ -25,6 +26,8 @@ struct Segment {
   uint64_t live_bytes = 0;
   /// Every finished entry that has live bytes here, and some that no longer have.
   std::vector<std::pair<PartitionId, EntryIndex>> entry_ids;
+  /// Set when the segment is sealed.
+  IndexLocation index;
   /// Of a retained segment's RetentionRecord.
   LogPosition retention_position = 0;
 };
@@ -43,9 +46,10 @@ class SegmentLog {
     Duration duration{};
   };
 
-  /// `on_progress` runs after each batch has become durable.
+  /// `on_progress` runs after each batch has become durable. `has_index_space` says whether a new segment gets an
+  /// index.
   SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLayout layout, uint64_t limit_bytes,
-             std::function<void()> on_progress);
+             std::function<void()> on_progress, std::function<bool()> has_index_space);
 
   /// Removes the free files beyond the limit. Creates files until the log has `preallocated_bytes`. It leaves at least
   /// one file, which tells a log that was never written from a wiped one.
@@ -123,7 +127,12 @@ class SegmentLog {
   void close_batch();
   /// `label` is the encoded SegmentLabel of a segment's first batch.
   void start_batch(ByteView label = {});
+  /// The segment before has no index, unless write_last_index_block has just completed it.
   void start_segment();
+  /// What starting a batch and padding its end add to the log at most.
+  size_t get_batch_overhead_bytes() const;
+  IndexLocation write_index_block();
+  void write_last_index_block();
   void advance_head();
   LogPosition write_record(LogRecordType type, std::initializer_list<ByteView> parts);
   /// The padding after which the log's end is congruent to `offset` modulo the block size.
@@ -148,6 +157,7 @@ class SegmentLog {
   const size_t segment_bytes_;
   size_t max_segment_count_;
   const std::function<void()> on_progress_;
+  const std::function<bool()> has_index_space_;
 
   uint64_t head_sequence_;
   std::deque<Segment> segments_;
@@ -171,6 +181,7 @@ class SegmentLog {
   bool are_writes_suspended_ = false;
   /// It is written at the start of the next batch, or when it is full.
   RecordSummary summary_;
+  SegmentIndexWriter index_writer_;
   /// The unused rest of the buffer that takes copied bytes. Its address is congruent to the log's end.
   Slice record_space_;
 

@@ -29,9 +29,16 @@ class LogStoreTest : public testing::Test {
   void restart(uint64_t limit_bytes = kLimitBytes, bool is_preallocated = false) {
     stop();
     disk_.emplace(loop_, image_);
-    store_.emplace(loop_, pool_, *disk_, limit_bytes, is_preallocated ? limit_bytes : 0, owner_);
+    store_.emplace(loop_, pool_, *disk_, limit_bytes, is_preallocated ? limit_bytes : 0, owner_, verified_bytes_);
     store_->set_identity(owner_.identity);
     store_->ensure_partition_count(2);
+  }
+
+  /// From here on, segments get an index, and a start verifies only the last one.
+  void read_indexes_at_start() {
+    ASSERT_TRUE(wait_until_durable());
+    verified_bytes_ = 0;
+    restart();
   }
 
   const CopyHeader& get_header(PartitionId partition = 0) { return store_->get_partition(partition).header; }
@@ -112,6 +119,7 @@ class LogStoreTest : public testing::Test {
   EventLoop& loop_ = simulation_.add_process("node").get_loop();
   BufferPool pool_{16U << 20, true};
   LogOwner owner_;
+  uint64_t verified_bytes_ = UINT64_MAX;
   DiskImage image_;
   std::optional<SimulatedDisk> disk_;
   std::optional<LogStore> store_;

@@ -11,6 +11,7 @@ class RetainedSegmentTest : public LogStoreTest {
   static constexpr EntryIndex kEntryCount = kLimitBytes / 2 / kEntryBytes;
 
   void SetUp() override {
+    read_indexes_at_start();
     for (EntryIndex index = 1; index <= kEntryCount; ++index) {
       write_entry(kEntryBytes, {.key = index % 4});
     }

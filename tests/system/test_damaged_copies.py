@@ -94,3 +94,19 @@ def test_holder_whose_files_were_deleted_has_every_result_after_its_restart(
     cluster.kill(primary_name, lose_disk=True)
     cluster.up()
     assert len(later_events) == len(events) and cluster.read_results(2) == events + later_events
+
+
+def test_damage_that_a_start_does_not_verify_is_repaired(start_cluster: Callable[..., Cluster], capture: Path) -> None:
+    config = f"{CONFIG}[nodes.sink]\nlog_limit_bytes = {16 << 20}\n"
+    cluster = start_cluster(config, "--set", "log.start_verification_bytes=0")
+    events, holder_names = store_results(cluster, capture)
+    cluster.run("send", "--stream", "later", capture)
+    cluster.read_results(2)
+    cluster.down()
+    for holder_name, (_, text) in zip(holder_names, find_unique_names(events)[:2], strict=True):
+        flip_bit(cluster, holder_name, text)
+    cluster.up()
+    assert parse_lines(cluster.run("results", "--stream", capture.name).stdout) == events
+    cluster.wait_until_healthy()
+    # Only a read or the scrubber logs this.
+    assert any("fails its checksum" in (cluster.directory / f"logs/{name}.log").read_text() for name in holder_names)

@@ -1,0 +1,3 @@
+add_executable(log_restart EXCLUDE_FROM_ALL log_restart.cpp)
+target_link_libraries(log_restart PRIVATE CLI11::CLI11 eagerpipe_storage)
+eagerpipe_optimize_program(log_restart)

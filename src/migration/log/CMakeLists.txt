@@ -1,0 +1,1 @@
+eagerpipe_add_library(log_migration eagerpipe_storage)
