@@ -49,6 +49,7 @@ ClientThread::ClientThread(const ClusterAccess& access, const std::string& crede
       !problem.empty() && name != kDefaultCongestionControl) {
     throw Error(ExitCode::kUsage, fmt::format("cannot use the congestion control {}: {}", name, problem));
   }
+  loop_.enable_splicing();
 }
 
 Network& ClientThread::add_tls(Network& inner) {

@@ -5,6 +5,8 @@
 #include <cstring>
 #include <new>
 
+#include <sys/mman.h>
+
 #include "base/error.h"
 
 namespace eagerpipe {
@@ -154,6 +156,11 @@ void BufferPool::notify_release(Account& account) {
 }
 
 void BufferPool::recycle(Slice::Buffer* buffer) {
+  if (std::exchange(buffer->is_exposed, false)) {
+    // The kernel keeps the old pages unchanged for as long as it needs them, and the next write here gets new ones.
+    EAGERPIPE_CHECK(buffer->kind == Slice::Buffer::Kind::kPaged);
+    EAGERPIPE_CHECK(madvise(buffer->memory, buffer->capacity, MADV_DONTNEED) == 0);
+  }
   used_bytes_ -= buffer->capacity;
   cached_bytes_ += buffer->capacity;
   free_lists_[buffer->size_class].push_back(buffer);

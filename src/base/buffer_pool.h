@@ -56,6 +56,10 @@ class Slice {
   /// The size of the buffer that this slice keeps allocated.
   size_t get_footprint() const { return buffer_ == nullptr ? 0 : buffer_->capacity; }
 
+  /// The kernel may refer to the buffer's pages after its release, so they are replaced before it is reused.
+  /// Precondition: the slice has at least BufferPool::kMinPagedBytes.
+  void mark_exposed() const { buffer_->is_exposed = true; }
+
   /// Starts loading the reference counts and the first bytes. The processor's own prefetcher continues from there.
   void prefetch() const {
     prefetch_object(buffer_);
@@ -119,6 +123,7 @@ class Slice {
     uint32_t reference_count = 0;
     std::array<uint32_t, kReserveCount> reserve_reference_counts{};
     Kind kind = Kind::kInline;
+    bool is_exposed = false;
   };
 
   Slice(const Slice& other, Reserve reserve);

@@ -23,6 +23,7 @@ std::vector<std::string> list_source_hosts(const Endpoint& bind_addresses) {
 LoopThread::LoopThread(const std::string& thread_name, const NodeConfig& config, LinkEmulator* emulator,
                        std::optional<size_t> shard_index)
     : tcp_network_(loop_, list_source_hosts(config.bind_addresses), config.congestion_control) {
+  loop_.enable_splicing();
   if (emulator != nullptr) {
     emulated_network_ = std::make_unique<EmulatedNetwork>(loop_, *network_, *emulator);
     network_ = emulated_network_.get();

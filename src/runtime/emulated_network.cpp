@@ -82,6 +82,8 @@ class EmulatedNetwork::EmulatedSocket final : public BasicSocket {
 
   size_t read(std::span<const MutableByteView> buffers) override;
   size_t write(std::span<const ByteView> buffers) override;
+  size_t write_by_reference(std::span<const ByteView> buffers) override;
+  bool can_write_by_reference() const override { return can_write_by_reference_; }
   TimePoint get_arrival_time() const override;
   DescriptorUsage get_descriptor_usage() const override { return descriptor_usage_; }
   std::string describe_peer() const override { return peer_description_; }
@@ -91,6 +93,7 @@ class EmulatedNetwork::EmulatedSocket final : public BasicSocket {
 
   std::string peer_description_;
   DescriptorUsage descriptor_usage_;
+  bool can_write_by_reference_;
   Connection& connection_;
 };
 
@@ -130,14 +133,14 @@ class EmulatedNetwork::Connection final : private SocketHandler {
     return size;
   }
 
-  size_t write(std::span<const ByteView> buffers) {
+  size_t write(std::span<const ByteView> buffers, bool is_by_reference) {
     const size_t total_size = get_total_size(buffers);
     size_t size = 0;
     if (!is_transmit_blocked()) {
       acquire_credit(total_size);
       const auto prefix = take_prefix(buffers, credit_bytes_);
       const bool is_direct = delay_line_.empty() && !port_.drops_transmit && get_transmit_delay(port_) == 0s;
-      size = is_direct ? write_inner(prefix) : append_to_delay_line(prefix);
+      size = is_direct ? write_inner(prefix, is_by_reference) : append_to_delay_line(prefix);
       credit_bytes_ -= size;
     }
     is_writer_waiting_ |= size < total_size;
@@ -324,9 +327,10 @@ class EmulatedNetwork::Connection final : private SocketHandler {
     notify_writer();
   }
 
-  size_t write_inner(std::span<const ByteView> buffers) {
+  size_t write_inner(std::span<const ByteView> buffers, bool is_by_reference = false) {
     const size_t total_size = get_total_size(buffers);
-    const size_t size = total_size == 0 ? 0 : inner_->write(buffers);
+    const size_t size =
+        total_size == 0 ? 0 : (is_by_reference ? inner_->write_by_reference(buffers) : inner_->write(buffers));
     is_inner_blocked_ = size < total_size;
     network_.emulator_.wires_->transmit[port_index_].byte_count.fetch_add(size, std::memory_order_relaxed);
     return size;
@@ -421,6 +425,7 @@ EmulatedNetwork::EmulatedSocket::EmulatedSocket(EmulatedNetwork& network, std::u
     : BasicSocket(network.loop_),
       peer_description_(inner->describe_peer()),
       descriptor_usage_(inner->get_descriptor_usage()),
+      can_write_by_reference_(inner->can_write_by_reference()),
       connection_(
           network.connections_.emplace_back(network, *this, std::move(inner), port_index, std::move(destination))) {
   connection_.position = std::prev(network.connections_.end());
@@ -435,7 +440,11 @@ size_t EmulatedNetwork::EmulatedSocket::read(std::span<const MutableByteView> bu
 }
 
 size_t EmulatedNetwork::EmulatedSocket::write(std::span<const ByteView> buffers) {
-  return connection_.write(buffers);
+  return connection_.write(buffers, false);
+}
+
+size_t EmulatedNetwork::EmulatedSocket::write_by_reference(std::span<const ByteView> buffers) {
+  return connection_.write(buffers, true);
 }
 
 TimePoint EmulatedNetwork::EmulatedSocket::get_arrival_time() const {

@@ -8,6 +8,7 @@
 #include "base/file_descriptor.h"
 #include "runtime/event_loop.h"
 #include "runtime/poll_batcher.h"
+#include "runtime/splice_writer.h"
 
 namespace eagerpipe {
 
@@ -44,6 +45,12 @@ class EpollLoop final : public EventLoop {
   /// Lets the loop run again after that. Throws Error.
   void open_descriptors();
 
+  /// Lets the TCP sockets that this loop gets from now on write by reference. A library must not call it, because the
+  /// process then ignores SIGPIPE.
+  void enable_splicing() { splice_writer_.emplace(); }
+  /// Null without enable_splicing.
+  SpliceWriter* get_splice_writer() { return splice_writer_ ? &*splice_writer_ : nullptr; }
+
   TimePoint refresh_time() override { return time_ = std::chrono::steady_clock::now(); }
   int64_t get_wall_time_s() const override;
   uint64_t generate_random() override { return random_(); }
@@ -67,6 +74,7 @@ class EpollLoop final : public EventLoop {
   Duration idle_time_{};
   bool is_stopping_ = false;
   PollBatcher batcher_;
+  std::optional<SpliceWriter> splice_writer_;
 };
 
 }  // namespace eagerpipe

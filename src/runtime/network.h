@@ -33,11 +33,18 @@ struct DescriptorUsage {
 /// A non-blocking TCP connection. Destroying it closes it.
 class Socket {
  public:
+  /// Below this size, a copy costs less than a reference.
+  static constexpr size_t kMinReferencedBytes = 16U << 10;
+
   virtual ~Socket() = default;
   virtual void set_handler(SocketHandler& handler) = 0;
   /// Return the number of bytes transferred. Errors return 0 and are reported by on_closed.
   virtual size_t read(std::span<const MutableByteView> buffers) = 0;
   virtual size_t write(std::span<const ByteView> buffers) = 0;
+  /// Like write. But if can_write_by_reference, the kernel may refer to each buffer of at least kMinReferencedBytes
+  /// until the peer has read it, even after this socket is destroyed. The peer gets whatever those pages hold by then.
+  virtual size_t write_by_reference(std::span<const ByteView> buffers) { return write(buffers); }
+  virtual bool can_write_by_reference() const { return false; }
   /// When the last byte that `read` returned had arrived at the port, or later. The maximum if that is unknown.
   virtual TimePoint get_arrival_time() const { return TimePoint::max(); }
   /// In on_readable, if `read` returns nothing: a handshake has advanced, or a part of a TLS record has arrived.

@@ -111,27 +111,11 @@ class TcpSocket final : public BufferedSocket {
     return size;
   }
 
-  size_t write(std::span<const ByteView> buffers) override {
-    if (is_write_blocked_ || has_write_failed_) {
-      return 0;
-    }
-    IoVectors vectors = create_io_vectors(buffers);
-    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    const ssize_t result = sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL);
-    if (result < 0 && errno != EAGAIN) {
-      has_write_failed_ = true;
-      end_reason_ = std::strerror(errno);
-      // The reader first gets the bytes that have arrived, and then the end of the stream.
-      shutdown(descriptor_.get(), SHUT_RDWR);
-      return 0;
-    }
-    const size_t size = std::max<ssize_t>(result, 0);
-    is_write_blocked_ = size < get_total_size(buffers.first(vectors.size()));
-    if (!is_write_blocked_ && vectors.size() < buffers.size()) {
-      return size + write(buffers.subspan(vectors.size()));
-    }
-    return size;
+  size_t write(std::span<const ByteView> buffers) override { return send_buffers(buffers, false); }
+  size_t write_by_reference(std::span<const ByteView> buffers) override {
+    return send_buffers(buffers, can_write_by_reference() && loop_.get_splice_writer()->open_pipe());
   }
+  bool can_write_by_reference() const override { return loop_.get_splice_writer() != nullptr; }
 
   TimePoint get_arrival_time() const override { return arrival_time_; }
   std::string describe_peer() const override { return format_address(peer_); }
@@ -164,6 +148,29 @@ class TcpSocket final : public BufferedSocket {
   }
 
  private:
+  size_t send_buffers(std::span<const ByteView> buffers, bool is_by_reference) {
+    if (is_write_blocked_ || has_write_failed_) {
+      return 0;
+    }
+    IoVectors vectors = create_io_vectors(buffers);
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    const ssize_t result = is_by_reference ? loop_.get_splice_writer()->send_vectors(descriptor_, vectors)
+                                           : sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL);
+    if (result < 0 && errno != EAGAIN) {
+      has_write_failed_ = true;
+      end_reason_ = std::strerror(errno);
+      // The reader first gets the bytes that have arrived, and then the end of the stream.
+      shutdown(descriptor_.get(), SHUT_RDWR);
+      return 0;
+    }
+    const size_t size = std::max<ssize_t>(result, 0);
+    is_write_blocked_ = size < get_total_size(buffers.first(vectors.size()));
+    if (!is_write_blocked_ && vectors.size() < buffers.size()) {
+      return size + send_buffers(buffers.subspan(vectors.size()), is_by_reference);
+    }
+    return size;
+  }
+
   /// The kernel's timestamps use the wall clock, so one that lies in the future, or is absent, counts as now.
   TimePoint read_arrival_time(ReceiveMessage& message) const {
     Duration age{};

@@ -16,6 +16,10 @@ constexpr size_t kLookaheadBytes = 8U << 10;
 /// Bounds one socket's input per iteration, so that it is still in cache when it is processed.
 constexpr size_t kMaxReadBytes = 512U << 10;
 constexpr size_t kMaxWriteSegments = 128;
+/// A write by reference pays page faults for its small buffers, so the large ones must have this many times their
+/// bytes.
+constexpr size_t kMinReferenceRatio = 4;
+static_assert(Socket::kMinReferencedBytes >= BufferPool::kMinPagedBytes, "the pool must be able to replace the pages");
 constexpr size_t kMaxIdleBufferBytes = 8U << 10;
 
 uint32_t compute_frame_checksum(const FrameHeader& header, uint32_t body_checksum) {
@@ -240,14 +244,22 @@ void Connection::flush() {
     std::array<ByteView, kMaxWriteSegments> buffers;
     const size_t buffer_count = std::min(output_.size(), buffers.size());
     size_t total_bytes = 0;
+    size_t large_bytes = 0;
+    bool has_large_copy = false;
     for (size_t i = 0, offset = copied_offset_; i < buffer_count; ++i) {
       const Segment& segment = output_[i];
       buffers[i] = segment.copied_bytes > 0 ? ByteView(copied_output_).subspan(offset, segment.copied_bytes)
                                             : segment.slice.get_bytes();
       offset += segment.copied_bytes;
       total_bytes += buffers[i].size();
+      large_bytes += buffers[i].size() >= Socket::kMinReferencedBytes ? buffers[i].size() : 0;
+      has_large_copy = has_large_copy || segment.copied_bytes >= Socket::kMinReferencedBytes;
     }
-    const size_t size = socket_->write(std::span(buffers).first(buffer_count));
+    // `copied_output_` changes after the write, so the kernel must not refer to it.
+    const bool is_by_reference =
+        has_references_ && !has_large_copy && large_bytes >= kMinReferenceRatio * (total_bytes - large_bytes);
+    const auto used_buffers = std::span(buffers).first(buffer_count);
+    const size_t size = is_by_reference ? socket_->write_by_reference(used_buffers) : socket_->write(used_buffers);
     port_status_.sent_bytes += uses_port_ ? size : 0;
     is_blocked_ = size < total_bytes;
     remove_written(size);

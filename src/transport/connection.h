@@ -58,7 +58,13 @@ class Connection final : private SocketHandler {
   /// Queues a frame's header. `body_checksum` covers the body, which the caller queues next.
   void queue_header(FrameHeader header, uint32_t body_checksum);
   void queue_copy(ByteView bytes);
+  /// If has_references, the caller keeps a slice of at least Socket::kMinReferencedBytes until the peer has read it, or
+  /// else marks it as exposed.
   void queue_slice(const Slice& slice);
+  /// Lets the kernel refer to large slices, if the socket can. A peer that acknowledged a frame before reading it would
+  /// see the next content of those pages, so the peer must be a node.
+  void enable_references() { has_references_ = socket_->can_write_by_reference(); }
+  bool has_references() const { return has_references_; }
   /// Writes as much as the socket takes.
   void flush();
   /// The socket takes nothing until on_unblocked.
@@ -107,6 +113,7 @@ class Connection final : private SocketHandler {
   bool uses_port_ = socket_->uses_port();
   bool is_blocked_;
   bool is_input_incomplete_ = false;
+  bool has_references_ = false;
 
   Stage stage_ = Stage::kPreamble;
   /// The unfilled part of the current stage's destination.

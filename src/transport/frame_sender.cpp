@@ -128,6 +128,10 @@ void FrameSender::transmit(Window& window, size_t index, Path& path, FrameHeader
   for (const Slice& slice : frame.data_body) {
     path.connection->queue_slice(slice);
   }
+  frame.is_referenced = frame.is_referenced || path.connection->has_references();
+  if (frame.is_resent) {
+    frame.mark_exposed();  // The acknowledgment may be that of an earlier transmission.
+  }
   ++transmission_count_;
 }
 
@@ -246,6 +250,7 @@ void FrameSender::withdraw_frames(Path& path) {
   for (Window* window : {&control_window_, &data_window_}) {
     for (size_t i = 0; i < window->frames.size(); ++i) {
       if (OutgoingFrame& frame = window->frames[i]; frame.path_index == &path - paths_.data()) {
+        frame.mark_exposed();
         frame.path_index = OutgoingFrame::kNoPath;
         path.estimator.record_removed(frame.body_bytes);
         ++resend_count_;
@@ -277,6 +282,9 @@ void FrameSender::tick(Duration elapsed) {
 }
 
 void FrameSender::clear() {
+  for (size_t i = 0; i < data_window_.frames.size(); ++i) {
+    data_window_.frames[i].mark_exposed();
+  }
   control_window_.frames.clear();
   data_window_.frames.clear();
   resend_count_ = 0;

@@ -39,6 +39,7 @@ class FrameSender {
  public:
   FrameSender(ShardContext& context, const std::span<Path>& paths, bool has_checksums, ControlQueue& control,
               OutboundChannels& channels);
+  ~FrameSender() { clear(); }
 
   /// Queues on the connections whatever may be sent. `status` has the fields that every header carries.
   /// Returns whether it queued a frame.

@@ -15,6 +15,14 @@ struct OutgoingFrame {
 
   bool is_urgent() const { return transmission.requested_bytes > 0; }
   size_t get_charge() const { return compute_frame_charge(body_bytes, record_count); }
+  /// For a transmission that no acknowledgment will prove to have been read.
+  void mark_exposed() const {
+    for (const Slice& part : data_body) {
+      if (is_referenced && part.size() >= Socket::kMinReferencedBytes) {
+        part.mark_exposed();
+      }
+    }
+  }
 
   /// The body is in one of these.
   Bytes control_body;
@@ -34,6 +42,8 @@ struct OutgoingFrame {
   uint8_t path_index = kNoPath;
   bool is_acknowledged = false;
   bool is_resent = false;
+  /// The kernel may refer to the large parts of `data_body`.
+  bool is_referenced = false;
   TimePoint send_time;
   PathEstimator::Transmission transmission;
 };

@@ -181,6 +181,10 @@ void PeerLink::establish_path(Path& path) {
     path.estimator.start_slowly(opener_ && hello_.service == Service::kTap &&
                                 timeouts_.get_network_delay() > kCongestionDelay);
   }
+  // Only nodes listen.
+  if (!is_accepted() || peer_.kind == CredentialKind::kNode) {
+    path.connection->enable_references();
+  }
   path.state = Path::State::kHealthy;
   path.wait_duration = {};
   ping(path);  // Measures the base round trip, and shows whether the path can take the frames of a stalled one.

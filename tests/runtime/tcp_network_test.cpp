@@ -82,6 +82,28 @@ TEST(CongestionControlTest, ReportsAnAlgorithmThatTheKernelLacks) {
   EXPECT_EQ(find_congestion_control_problem("no-such-name"), "the kernel does not have it");
 }
 
+TEST_F(TcpNetworkTest, WriteByReferenceContinuesAfterAFullSocket) {
+  loop.enable_splicing();
+  client.attach(network.connect(0, reserved.address));
+  ASSERT_TRUE(run_until(loop, [&] { return client.is_connected; }));
+  Bytes bytes(30'000'000);
+  std::ranges::generate(bytes, [offset = size_t{0}]() mutable { return mix_bits(offset++); });
+  ByteView rest(bytes);
+  size_t short_write_count = 0;
+  ASSERT_TRUE(run_until(loop, [&] {
+    // Small and large buffers alternate, and exceed both the pipe and the copy area.
+    std::vector<ByteView> buffers;
+    for (ByteView tail = rest; !tail.empty(); tail = tail.subspan(buffers.back().size())) {
+      buffers.push_back(tail.first(std::min<size_t>(tail.size(), buffers.size() % 2 == 0 ? 9000 : 50'000)));
+    }
+    rest = rest.subspan(rest.empty() ? 0 : client.socket->write_by_reference(buffers));
+    short_write_count += rest.empty() ? 0 : 1;
+    return server.received_bytes == bytes.size();
+  }));
+  EXPECT_GT(short_write_count, 0);
+  EXPECT_EQ(server.wrong_byte_count, 0);
+}
+
 TEST_F(TcpNetworkTest, RefusesAnAddressThatIsInUse) {
   EXPECT_THROW(network.listen(0, reserved.address, {}), Error);
 }
