@@ -94,7 +94,11 @@ void History::record_accepted(size_t stream, uint64_t next_sequence) {
         "I8", fmt::format("chunk {} of stream{} is accepted after a busy reply", state.busy_sequence, stream));
   }
   for (; content.accepted_count < next_sequence; ++content.accepted_count) {
-    check_chunk_copies("I5", stream, content, content.accepted_count);
+    if (const size_t count = durability_.count_chunk_copies(content.model.content_ids[content.accepted_count]);
+        count < 2) {
+      report_violation("I5", fmt::format("chunk {} of stream{} is accepted, but {} disks have it",
+                                         content.accepted_count, stream, count));
+    }
   }
 }
 
@@ -162,14 +166,15 @@ void History::record_whole_result(size_t stream, const ResultHeader& header, Byt
   spdlog::debug("stream{}: result {} is delivered", stream, header.sequence);
   Stream& state = streams_[stream];
   const Duration stall = get_stall(stream);
-  std::string problem;
+  std::optional<Mismatch> mismatch;
   bool is_matched = false;
   for (Content& content : state.contents) {
-    problem = match_result(stream, content, header, lines);
-    is_matched |= problem.empty();
+    mismatch = match_result(stream, content, header, lines);
+    is_matched |= !mismatch;
   }
   if (!is_matched) {
-    return report_violation("P2", fmt::format("result {} of stream{} {}", header.sequence, stream, problem));
+    return report_violation(mismatch->property,
+                            fmt::format("result {} of stream{} {}", header.sequence, stream, mismatch->description));
   }
   update_fingerprint(stream, decode<uint64_t>(lines.last(kTrailerBytes)));
   max_stall_ = std::max(max_stall_, stall);
@@ -189,7 +194,8 @@ bool History::is_in_order(size_t stream, const Content& content, uint64_t sequen
   return content.delivered_count + lost_count == sequence;
 }
 
-std::string History::match_result(size_t stream, Content& content, const ResultHeader& header, ByteView lines) {
+std::optional<History::Mismatch> History::match_result(size_t stream, Content& content, const ResultHeader& header,
+                                                       ByteView lines) {
   const uint64_t sequence = header.sequence;
   // The sink cannot name a lost result that preceded all retained ones. The notice of the recovery then has to cover
   // it.
@@ -199,27 +205,30 @@ std::string History::match_result(size_t stream, Content& content, const ResultH
       maps_.has_loss(kSinkRole, partition) &&
       (streams_[stream].result_time <= *maps_.get_loss_time(partition) || streams_[stream].permits_repetition);
   if (has_unnamed_gap && (sequence < content.delivered_count || !is_first_retained)) {
-    return fmt::format("arrives when result {} is next", content.delivered_count);
+    return Mismatch{"P2", fmt::format("arrives when result {} is next", content.delivered_count)};
   }
   if (header.is_last && may_abort(stream) && content.model.match_abort_result(sequence, lines)) {
     // The result of a quarantined last chunk looks the same.
     content.is_aborted = true;
     content.delivered_sequences.insert(sequence);
     content.has_unnamed_gap |= has_unnamed_gap;
-    return {};
+    return std::nullopt;
   }
   if (sequence >= content.attempt_times.size()) {
-    return "belongs to no chunk that was sent";
+    return Mismatch{"P2", "belongs to no chunk that was sent"};
   }
   if (header.is_last != (sequence + 1 == content.model.content_ids.size()) ||
       !content.model.match_result(sequence, lines)) {
-    return "differs from the sequential computation";
+    return Mismatch{"P2", "differs from the sequential computation"};
   }
-  check_chunk_copies("I10", stream, content, sequence);
+  // A quarantined chunk's result does not depend on its bytes, so it also matches an attempt that no disk has stored.
+  if (const size_t count = durability_.count_chunk_copies(content.model.content_ids[sequence]); count < 2) {
+    return Mismatch{"I10", fmt::format("is of a chunk that {} disks have", count)};
+  }
   content.has_unnamed_gap |= has_unnamed_gap;
   content.delivered_count = sequence + 1;
   content.delivered_sequences.insert(sequence);
-  return {};
+  return std::nullopt;
 }
 
 void History::require_result(const StreamInfo& stream, uint64_t sequence) {
@@ -233,13 +242,6 @@ void History::require_result(const StreamInfo& stream, uint64_t sequence) {
 PartitionId History::get_partition(size_t stream) const {
   const StreamPlan& plan = schedule_.streams[stream];
   return maps_.get_map().ingress_partitions.empty() ? 0 : maps_.get_map().get_partition(plan.tenant, plan.name);
-}
-
-void History::check_chunk_copies(std::string_view property, size_t stream, const Content& content, uint64_t sequence) {
-  if (const size_t count = durability_.count_chunk_copies(content.model.content_ids[sequence]); count < 2) {
-    report_violation(property, fmt::format("chunk {} of stream{} counts as accepted, but {} disks have it", sequence,
-                                           stream, count));
-  }
 }
 
 std::optional<uint64_t> History::find_missing_result(size_t stream) const {

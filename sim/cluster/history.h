@@ -106,12 +106,16 @@ class History : public ViolationLog {
 
   PartitionId get_partition(size_t stream) const;
   void update_fingerprint(size_t stream, uint64_t value);
-  void check_chunk_copies(std::string_view property, size_t stream, const Content& content, uint64_t sequence);
   void record_whole_result(size_t stream, const ResultHeader& header, ByteView lines);
   /// Whether result `sequence` is the next of `content`, or the consumer was told why it is not.
   bool is_in_order(size_t stream, const Content& content, uint64_t sequence) const;
-  /// Returns what is wrong with the result, or records it as one of `content` and returns an empty string.
-  std::string match_result(size_t stream, Content& content, const ResultHeader& header, ByteView lines);
+  struct Mismatch {
+    std::string_view property;
+    std::string description;
+  };
+  /// Returns why the result is not one of `content`, or records it as one. It reports no violation, because the result
+  /// may be of another content.
+  std::optional<Mismatch> match_result(size_t stream, Content& content, const ResultHeader& header, ByteView lines);
   /// The first result that the consumer must still get.
   std::optional<uint64_t> find_missing_result(size_t stream) const;
   bool may_abort(size_t stream) const {

@@ -98,6 +98,29 @@ TEST_F(HistoryTest, RejectsTheResultOfAChunkOnOneDisk) {
   EXPECT_THAT(history.get_violation(), StartsWith("I10"));
 }
 
+// The tap's first attempt reached no disk, and it sends other bytes after the loss. Both give the same result.
+TEST_F(HistoryTest, AcceptsTheQuarantineOfAChunkThatWasReplacedAfterALoss) {
+  schedule.stages[0].poison_interval = 1;
+  history.permit_loss(kIngressRole);
+  ClusterMap map{.version = 1,
+                 .nodes = {{.role = "ingress"}, {.role = "ingress"}},
+                 .ingress_partitions = {{1, PartitionState::kActive, {{{0, 0}}, {{1, 0}}}}},
+                 .sink_partitions = {{}}};
+  history.record_stored_map(map);
+  ++map.version;
+  map.ingress_partitions[0].state = PartitionState::kLost;
+  history.record_stored_map(map);
+  history.record_opened(0, {});
+  history.record_attempt(0, 0);
+  sync_chunk(2);
+  sync_result(2);
+  result.clear();
+  uint32_t crc = 0;
+  apply_checksum_stage(schedule.stages[0], "stream0", 0, 1, crc, result);
+  deliver();
+  EXPECT_EQ(history.get_violation(), "");
+}
+
 TEST_F(HistoryTest, RejectsACheckpointBeforeItsResultIsCommitted) {
   sync_result(1);
   sync_checkpoint();
