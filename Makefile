@@ -1,9 +1,9 @@
 PRESET ?= release
 BUILD_DIRECTORY := build/$(PRESET)
-# A system test starts a cluster of about 25 processes.
-SYSTEM_TEST_JOBS := $(shell echo $$(( ($$(nproc) + 5) / 6 )))
+# A system test's cluster has about 25 processes, which mostly wait.
+SYSTEM_TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 
-.PHONY: build configure demo test lint format package
+.PHONY: build configure demo check test lint format package
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target eagerpipe eagerpipe-bench eagerpipe_client_api
@@ -18,13 +18,17 @@ demo: configure
 	cmake --build $(BUILD_DIRECTORY) --target eagerpipe
 	scripts/demo $(BUILD_DIRECTORY)/eagerpipe $(if $(CAPTURE),"$$CAPTURE")
 
-# Installing Debian's prometheus would start a service on every interface.
-test: configure
+# The unit and simulator tests.
+check: configure
 	@scripts/install-packages test
-	@scripts/unpack-package prometheus
 	cmake --build $(BUILD_DIRECTORY)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $$(nproc) --output-on-failure
-	EAGERPIPE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) /usr/bin/python3 -m pytest -n $(SYSTEM_TEST_JOBS)
+
+# Installing Debian's prometheus would start a service on every interface. With loadgroup, a worker takes one test at a
+# time, so the longest ones start first.
+test: check
+	@scripts/unpack-package prometheus
+	EAGERPIPE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) /usr/bin/python3 -m pytest -n $(SYSTEM_TEST_JOBS) --dist loadgroup
 
 lint: configure
 	@scripts/install-packages lint

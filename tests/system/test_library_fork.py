@@ -112,7 +112,7 @@ def test_forked_tap_continues_after_its_parent_has_reconnected(cluster: Cluster,
     cluster.down()
     cluster.up()
     cluster.wait_until_healthy()
-    time.sleep(2)
+    wait_until(lambda: '"problem": ""' in cluster.run("stream", "describe", "name").stdout, "a tap has reconnected")
     (tmp_path / "after").write_bytes(build_record("after"))
     assert client.communicate(bytes(tmp_path / "after") + b"\n", TIMEOUT_S)[0] == b"accepted\n"
     check_delivery(cluster, ["after"])
