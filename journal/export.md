@@ -94,3 +94,21 @@ A search by `timestamp` found none of 89 flows in their own window. Giving that 
 new rows disagree, and cannot express an overlap. Generated columns need an immutable wrapper around the cast, and forbid
 changing `event` to `json`. So the exporter writes two more columns, and the upgrade fills old rows in one rewrite.
 Refusing a role that cannot alter old tables would stop a working export and fill the sink, so it continues without them.
+
+## Commits beside a long query
+
+PostgreSQL keeps every replaced row while an older snapshot exists, and an index lookup visits all rows that ever had its key. With 6,000 streams, 260 s after
+another session had taken a snapshot, a commit's two statements on `eagerpipe_cursors` took 1,534 ms instead of 11. At 16 MiB per commit, an export of
+60 Gb/s would fall behind within minutes of a `pg_dump`.
+
+| Option | Outcome |
+| --- | --- |
+| Append a row per commit, and delete old ones | Needs a `DELETE` privilege that documented roles lack, and a compaction. |
+| Update by `ctid` | The unique check of each new index entry still visits every row of that key. |
+| Add a `revision` column to the primary key | Built, and fast. But it needs the tables' owner, and a `pg_dump` whose snapshot precedes the upgrade fails on the dropped index. |
+| Count updates in the unused upper bits of `partition` | Chosen: each update has a new key, and neither the schema nor the privileges change. |
+
+The check for a restored table now looks up the writer's exact keys instead of scanning the consumer's rows. RESULT The table still
+grows while the snapshot lasts.
+
+The first regression test also passed on the old code: updates within a page add no index entry. It now prevents those with a second index.

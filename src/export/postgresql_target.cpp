@@ -1,11 +1,15 @@
 // A commit is one transaction, which copies its events, verifies the state that it continues, and updates its cursors.
 // An exporter starts by replacing the consumer's epoch, which waits for the transactions of earlier exporters and makes
 // their later ones fail. The epoch is random, because a restore of the database would make a counter repeat.
+//
+// While any session holds an old snapshot, PostgreSQL keeps every replaced row, and a lookup visits all that had its
+// key. So each update gives a cursor another key, and a commit reads only exact keys (journal/export.md).
 #include <iterator>
 #include <random>
 #include <utility>
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include "export/copy_format.h"
@@ -32,6 +36,23 @@ struct StoredPositions : PartitionProgress {
     serialize_appended(archive, key_history);
   }
 };
+
+/// Precedes StoredPositions since release 0.4.0. Earlier exporters, which would misread the keys, refuse it as a count.
+constexpr const char* kPositionsPrefixHex = "ffffffff";
+
+/// The column `partition` is a row's key: the PartitionId, plus this step for each update, modulo 2^31.
+constexpr uint32_t kKeyStep = 1U << 16;
+constexpr uint32_t kKeyModulus = 1U << 31;
+
+struct StoredCursor {
+  uint32_t key = 0;
+  uint64_t index = 0;
+};
+
+template <class Range>
+std::string format_array(const Range& values) {
+  return fmt::format("{{{}}}", fmt::join(values, ","));
+}
 
 std::string format_cluster_id(uint64_t cluster_id) {
   return fmt::format("{:016x}", cluster_id);
@@ -89,11 +110,10 @@ class PostgresqlTarget final : public ExportTarget {
  private:
   class Writer final : public BatchWriter {
    public:
-    Writer(const PostgresqlTarget& target, PartitionShare share)
-        : target_(target), share_(share), database_(target.url_) {
-      for (const auto& [partition, progress] : target.initial_state_.partitions) {
+    Writer(const PostgresqlTarget& target, PartitionShare share) : target_(target), database_(target.url_) {
+      for (const auto& [partition, cursor] : target.initial_cursors_) {
         if (partition % share.count == share.index) {
-          record_index(partition, progress.index);
+          cursors_[partition] = cursor;
         }
       }
     }
@@ -141,13 +161,21 @@ class PostgresqlTarget final : public ExportTarget {
     }
 
     void verify_state() override {
+      std::vector<uint32_t> keys;
+      uint64_t index_sum = 0;
+      for (const auto& [partition, cursor] : cursors_) {
+        keys.push_back(cursor.key);
+        index_sum += cursor.index;
+      }
+      // Unlike a join, a scalar subquery is never planned as a scan of all the consumer's rows.
       const QueryResult exporter = database_.execute(
-          "SELECT (SELECT coalesce(sum(entry_index), 0) % 18446744073709551616 FROM eagerpipe_cursors "
-          "WHERE cluster_id = $1 AND consumer = $2 AND partition % $4 = $5) "
+          "SELECT (SELECT coalesce(sum((SELECT entry_index FROM eagerpipe_cursors "
+          "WHERE cluster_id = $1 AND consumer = $2 AND partition = keys.key)), 0) % 18446744073709551616 "
+          "FROM unnest($4::integer[]) AS keys (key)) "
           "FROM eagerpipe_exporters, pg_advisory_xact_lock_shared(hashtext($1), hashtext($2)) "
           "WHERE cluster_id = $1 AND consumer = $2 AND epoch = $3 FOR SHARE OF eagerpipe_exporters",
           {target_.cluster_id_.c_str(), target_.consumer_name_.c_str(), target_.epoch_.c_str(),
-           std::to_string(share_.count).c_str(), std::to_string(share_.index).c_str()});
+           format_array(keys).c_str()});
       if (PQntuples(exporter.get()) == 0) {
         throw Error(
             ExitCode::kFailure,
@@ -155,49 +183,45 @@ class PostgresqlTarget final : public ExportTarget {
                 "another process has taken over the export of consumer {}, or has upgraded or restored the tables",
                 target_.consumer_name_));
       }
-      if (std::stoull(PQgetvalue(exporter.get(), 0, 0)) != index_sum_) {
+      if (std::stoull(PQgetvalue(exporter.get(), 0, 0)) != index_sum) {
         throw Error(ExitCode::kFailure,
                     "eagerpipe_cursors was changed or restored during the export; start the export again");
       }
     }
 
    private:
-    void record_index(PartitionId partition, uint64_t index) {
-      index_sum_ += index - std::exchange(indexes_[partition], index);
-    }
-
     void send_rows() {
       database_.put_copy_data(rows_);
       rows_.clear();
     }
 
     void store_progress(const ProgressMap& changes) {
-      std::vector<PartitionId> partitions;
+      std::vector<uint32_t> previous_keys;
       std::vector<uint64_t> indexes;
       std::vector<std::string> positions;
       for (const auto& [partition, progress] : changes) {
-        partitions.push_back(partition);
+        const auto [cursor, is_new] = cursors_.try_emplace(partition, StoredCursor{partition});
+        const uint32_t key = previous_keys.emplace_back(cursor->second.key);
+        cursor->second = {is_new ? key : (key + kKeyStep) % kKeyModulus, progress.index};
         indexes.push_back(progress.index);
-        record_index(partition, progress.index);
         const Bytes bytes = encode(StoredPositions{progress});
-        positions.push_back(absl::BytesToHexString(std::string(to_text(bytes))));
+        positions.push_back(kPositionsPrefixHex + absl::BytesToHexString(std::string(to_text(bytes))));
       }
       const char* const statement =
-          "INSERT INTO eagerpipe_cursors SELECT $1, $2, partition, entry_index, decode(positions, 'hex') "
-          "FROM unnest($3::integer[], $4::bigint[], $5::text[]) AS changes (partition, entry_index, positions) "
+          "INSERT INTO eagerpipe_cursors SELECT $1, $2, key, entry_index, decode(positions, 'hex') "
+          "FROM unnest($3::integer[], $4::bigint[], $5::text[]) AS changes (key, entry_index, positions) "
           "ON CONFLICT (cluster_id, consumer, partition) "
-          "DO UPDATE SET entry_index = excluded.entry_index, stream_positions = excluded.stream_positions";
-      const auto format_array = [](const auto& values) { return fmt::format("{{{}}}", fmt::join(values, ",")); };
-      database_.execute(statement,
-                        {target_.cluster_id_.c_str(), target_.consumer_name_.c_str(), format_array(partitions).c_str(),
-                         format_array(indexes).c_str(), format_array(positions).c_str()});
+          "DO UPDATE SET partition = (excluded.partition + $6::bigint) % $7::bigint, "
+          "entry_index = excluded.entry_index, stream_positions = excluded.stream_positions";
+      database_.execute(
+          statement, {target_.cluster_id_.c_str(), target_.consumer_name_.c_str(), format_array(previous_keys).c_str(),
+                      format_array(indexes).c_str(), format_array(positions).c_str(), std::to_string(kKeyStep).c_str(),
+                      std::to_string(kKeyModulus).c_str()});
     }
 
     const PostgresqlTarget& target_;
-    PartitionShare share_;
-    /// The stored cursors of the share. They only increase, so any earlier state has another sum.
-    std::map<PartitionId, uint64_t> indexes_;
-    uint64_t index_sum_ = 0;
+    /// The rows of this writer's share. An earlier state of the table lacks one of their keys.
+    std::map<PartitionId, StoredCursor> cursors_;
     Database database_;
     std::string rows_;
     bool is_copying_ = false;
@@ -211,11 +235,14 @@ class PostgresqlTarget final : public ExportTarget {
     for (int row = 0; row < PQntuples(rows.get()); ++row) {
       StoredPositions progress{{.key_history = make_unknown_key_history()}};
       if (PQgetisnull(rows.get(), row, 2) == 0) {
-        const std::string bytes = absl::HexStringToBytes(PQgetvalue(rows.get(), row, 2));
+        const std::string bytes =
+            absl::HexStringToBytes(absl::StripPrefix(PQgetvalue(rows.get(), row, 2), kPositionsPrefixHex));
         ByteReader{to_bytes(bytes)}(progress);
       }
       progress.index = std::stoull(PQgetvalue(rows.get(), row, 1));
-      initial_state_.partitions[std::stoul(PQgetvalue(rows.get(), row, 0))] = std::move(progress);
+      const uint32_t key = std::stoul(PQgetvalue(rows.get(), row, 0));
+      initial_cursors_[key % kKeyStep] = {key, progress.index};
+      initial_state_.partitions[key % kKeyStep] = std::move(progress);
     }
   }
 
@@ -224,6 +251,7 @@ class PostgresqlTarget final : public ExportTarget {
   std::string consumer_name_;
   std::string epoch_ = generate_epoch();
   ExportState initial_state_;
+  std::map<PartitionId, StoredCursor> initial_cursors_;
 };
 
 }  // namespace
