@@ -7,6 +7,7 @@
 
 #include "base/diagnostics.h"
 #include "base/error.h"
+#include "base/files.h"
 #include "cli/commands.h"
 #include "cli/standard_output.h"
 
@@ -31,6 +32,8 @@ int main(int argc, char** argv) {
   using eagerpipe::ExitCode;
   spdlog::set_default_logger(spdlog::stderr_color_mt("eagerpipe"));
   spdlog::cfg::load_env_levels();
+  // Nodes and clients have a connection per thread, shard and port, which can exceed the usual soft limit of 1,024.
+  eagerpipe::raise_descriptor_limit();
 
   CLI::App app{"A distributed pipeline for packet-capture streams.", "eagerpipe"};
   app.set_version_flag("--version", "eagerpipe " EAGERPIPE_VERSION);

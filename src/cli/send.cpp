@@ -5,7 +5,6 @@
 #include <fmt/core.h>
 #include <malloc.h>
 
-#include "base/files.h"
 #include "capture/input_reader.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
@@ -125,7 +124,6 @@ void run_send(const SendOptions& options) {
   settings.flush_interval = std::chrono::milliseconds(options.flush_interval_ms);
   settings.max_bytes_per_s = options.rate_mbit_s * 1e6 / 8;
   settings.timeout = from_seconds(options.timeout_s);
-  raise_descriptor_limit();
   // A tap of files only can simply be killed, because a rerun resumes.
   if (std::ranges::any_of(inputs, [](const SendInput& input) { return input.live_input.has_value(); })) {
     catch_stop_signals();

@@ -6,7 +6,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/files.h"
 #include "base/heap.h"
 #include "node/admin_server.h"
 #include "node/node_drain.h"
@@ -81,7 +80,6 @@ bool run_incarnation(const NodeConfig& config, CommandSlot& commands) {
 void run_node(const NodeConfig& config) {
   const StopSignals signals;
   std::signal(SIGPIPE, SIG_IGN);
-  raise_descriptor_limit();
   if (config.is_memory_preallocated) {
     retain_freed_heap_pages();
   } else {

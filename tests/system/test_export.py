@@ -1,6 +1,7 @@
 """Exports from real clusters to files and to a real PostgreSQL."""
 
 import random
+import resource
 import subprocess
 import time
 from pathlib import Path
@@ -72,6 +73,16 @@ def test_jobs_share_one_link_for_the_map(start_cluster, tmp_path):
         return socket_count - 1 == sum(shard["subscription_count"] for shard in shards) > len(sink_names)
 
     wait_until(has_one_other_link, "the exporter has one link beside its jobs' subscriptions")
+
+
+def test_jobs_may_exceed_the_soft_limit_of_open_files(start_cluster, capture, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER)
+    cluster.run("send", capture)
+    expected = cluster.read_results(1)
+    limits = (32, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
+    arguments = ("export", "--consumer", "archive", "--once", "--jobs", 16, "--to", tmp_path / "output")
+    cluster.run(*arguments, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, limits))
+    assert read_exported_files(tmp_path / "output") == expected
 
 
 def test_hostile_text_stays_text_and_newer_exporter_takes_over(start_cluster, capture, database):
