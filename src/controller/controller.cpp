@@ -14,8 +14,8 @@ namespace {
 
 /// Nodes use a map while they save it, so a restored one skips the epochs that may have been used since.
 constexpr uint32_t kEpochMargin = 1000;
-/// Bounds the number of deltas that a new leader applies to a map with a large model.
-constexpr size_t kMaxDeltaBudgetBytes = 32U << 10;
+/// A new leader copies the map for each delta that it applies, which takes milliseconds with a large model.
+constexpr size_t kMaxStoredDeltaCount = 500;
 /// A leader ignores an attachment of another format. That of version 0.1.0 has format 1, or is empty.
 constexpr uint8_t kAttachmentFormatVersion = 2;
 /// Long enough for two standbys to campaign in turn.
@@ -179,12 +179,13 @@ void Controller::store_draft() {
 StoredUpdate Controller::encode_draft() {
   const Bytes attachment = encode_attachment();
   Bytes delta = encode_map_update(*stored_map_, draft_, kNodeAudience, attachment);
-  if (delta.size() <= delta_budget_bytes_) {
+  if (delta.size() <= delta_budget_bytes_ && stored_delta_count_++ < kMaxStoredDeltaCount) {
     delta_budget_bytes_ -= delta.size();
     return {.bytes = std::move(delta)};
   }
   Bytes snapshot = encode_map_update({}, draft_, kNodeAudience, attachment);
-  delta_budget_bytes_ = std::min(snapshot.size(), kMaxDeltaBudgetBytes);
+  delta_budget_bytes_ = snapshot.size();
+  stored_delta_count_ = 0;
   return {.bytes = std::move(snapshot), .is_snapshot = true};
 }
 

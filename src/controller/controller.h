@@ -176,6 +176,7 @@ class Controller : private MapStoreHandler {
   std::shared_ptr<const ClusterMap> written_map_;
   /// How many more bytes of deltas may follow the stored snapshot.
   size_t delta_budget_bytes_ = 0;
+  size_t stored_delta_count_ = 0;
   /// As encode_exclusions, at the last write.
   Bytes stored_exclusions_;
   Duration exclusion_time_offset_{};

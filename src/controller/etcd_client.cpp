@@ -1,6 +1,8 @@
 #include "controller/etcd_client.h"
 
-#include <fmt/core.h>
+#include <cstring>
+
+#include <fmt/format.h>
 #include <httplib.h>
 
 #include "access/http_client.h"
@@ -9,6 +11,9 @@
 
 namespace eagerpipe {
 namespace {
+
+/// The JSON gateway of earlier versions accepts a large map, and then fails every read of it.
+constexpr const char* kMinVersion = "3.4.17";
 
 /// Empty for a streamed response.
 std::string get_cluster_id(const nlohmann::json& response) {
@@ -26,12 +31,26 @@ EtcdClient::~EtcdClient() {
 }
 
 nlohmann::json EtcdClient::call(const std::string& path, const nlohmann::json& request, Duration timeout) {
+  if (!verified_member_indexes_.contains(member_index_)) {
+    verify_version(timeout);
+    verified_member_indexes_.insert(member_index_);
+  }
   nlohmann::json body = send_request(path, request, timeout);
   if (const std::string cluster_id = get_cluster_id(body); !cluster_id.empty() && cluster_id != verified_cluster_id_) {
     verify_cluster(cluster_id, timeout);
     verified_cluster_id_ = cluster_id;
   }
   return body;
+}
+
+void EtcdClient::verify_version(Duration timeout) {
+  const std::string version =
+      send_request("maintenance/status", nlohmann::json::object(), timeout).value("version", "");
+  if (strverscmp(version.c_str(), kMinVersion) < 0) {
+    fail_member(
+        fmt::format("etcd at {} has version {:?}, which cannot return a map above 4 MiB; upgrade it to {} or later",
+                    config_.urls[member_index_], version, kMinVersion));
+  }
 }
 
 void EtcdClient::verify_cluster(const std::string& cluster_id, Duration timeout) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,11 +30,12 @@ class EtcdClient {
   ~EtcdClient();
 
   /// Posts to /v3/`path` of one member. Throws Error (kUnavailable), and then uses the next member for the next call.
-  /// It also does so if the member is in a separate etcd cluster, in which a second controller could lead.
+  /// It also does so if the member is too old, or in a separate etcd cluster, in which a second controller could lead.
   nlohmann::json call(const std::string& path, const nlohmann::json& request, Duration timeout = 700ms);
 
  private:
   nlohmann::json send_request(const std::string& path, const nlohmann::json& request, Duration timeout);
+  void verify_version(Duration timeout);
   /// Accepts the present member's cluster if it has most members of the configuration, or if no other cluster answers.
   void verify_cluster(const std::string& cluster_id, Duration timeout);
   [[noreturn]] void fail_member(const std::string& message);
@@ -41,6 +43,8 @@ class EtcdClient {
   EtcdConfig config_;
   std::string verified_cluster_id_;
   size_t member_index_ = 0;
+  /// The members whose version is supported.
+  std::set<size_t> verified_member_indexes_;
   std::unique_ptr<httplib::ClientImpl> client_;
 };
 

@@ -10,7 +10,7 @@ namespace {
 
 /// Bounds the time to load a file. A snapshot takes milliseconds to encode, so most maps are written as deltas.
 constexpr uint64_t kMaxDeltaCount = 256;
-/// A delta with a model or many revocations is about as large as a snapshot.
+/// A delta with a model is about as large as a snapshot.
 constexpr uint64_t kMaxFileBytes = 16U << 20;
 constexpr FileId kMaxFileCount = 4;
 

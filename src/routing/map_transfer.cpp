@@ -57,6 +57,21 @@ struct VectorDelta {
   }
 };
 
+/// Insertions into the sorted list would change half of its elements, so they are encoded as appended elements.
+VectorDelta<std::string> create_sorted_delta(const std::vector<std::string>& base,
+                                             const std::vector<std::string>& target) {
+  std::vector<std::string> insertions;
+  std::ranges::set_difference(target, base, std::back_inserter(insertions));
+  if (base.size() + insertions.size() != target.size()) {
+    return {base, target};
+  }
+  VectorDelta<std::string> delta;
+  for (delta.size = base.size(); std::string & element : insertions) {
+    delta.changes.emplace_back(delta.size++, std::move(element));
+  }
+  return delta;
+}
+
 struct MapDelta {
   uint64_t cluster_id = 0;
   uint64_t base_version = 0;
@@ -164,6 +179,7 @@ std::shared_ptr<const ClusterMap> apply_delta(const ClusterMap& base, MapDelta d
   delta.pipelines.apply_to(map->pipelines);
   delta.consumers.apply_to(map->consumers);
   delta.revoked_credential_ids.apply_to(map->revoked_credential_ids);
+  std::ranges::inplace_merge(map->revoked_credential_ids, std::ranges::is_sorted_until(map->revoked_credential_ids));
   if (delta.has_lineage) {
     map->lineage = delta.lineage;
     map->ballot = delta.ballot;
@@ -192,7 +208,7 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const Pee
                   .clock_catch_up_time_us = map.clock_catch_up_time_us};
   if (audience.kind == CredentialKind::kNode) {
     fields.pipelines = {base.pipelines, map.pipelines};
-    fields.revoked_credential_ids = {base.revoked_credential_ids, map.revoked_credential_ids};
+    fields.revoked_credential_ids = create_sorted_delta(base.revoked_credential_ids, map.revoked_credential_ids);
   }
   const Bytes delta = encode(fields);
   Bytes update = encode(kFormatVersion, static_cast<uint32_t>(delta.size()));

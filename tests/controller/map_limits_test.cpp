@@ -32,6 +32,23 @@ TEST(MapLimitsTest, RevocationsUpToTheLimitAllHoldAfterTheMapIsLoadedAgain) {
   EXPECT_NO_THROW(verify(200'001));
 }
 
+TEST(MapLimitsTest, DeltaHasOnlyTheChangedRevocations) {
+  ClusterMap base{.version = 1};
+  for (uint64_t id = 1; id <= 10'000; ++id) {
+    base.revoked_credential_ids.push_back(fmt::format("{:016x}", 2 * id));
+  }
+  ClusterMap map = base;
+  for (const uint64_t id : {30'000, 501, 1, 7001}) {
+    edit_map(map, "revoke_credential", {{"id", fmt::format("{:016x}", id)}}, {.kind = CredentialKind::kAdmin});
+  }
+  const Bytes delta = encode_map_update(base, map);
+  EXPECT_LT(get_map_content_size(delta), 300);
+  EXPECT_EQ(apply_map_update(base, delta)->revoked_credential_ids, map.revoked_credential_ids);
+  // A restored map can lack revocations.
+  map.revoked_credential_ids.erase(map.revoked_credential_ids.begin() + 5);
+  EXPECT_EQ(apply_map_update(base, encode_map_update(base, map))->revoked_credential_ids, map.revoked_credential_ids);
+}
+
 TEST(ConsumerLimitTest, TenantsAtTheirLimitsLeaveConsumersForOthers) {
   ClusterMap map;
   const auto create_consumer = [&](CredentialKind kind, const std::string& tenant) {
