@@ -51,6 +51,7 @@ identifier by which other notes cite it.
 - [Slow holders](slow-holders.md)
 - [Gray failures that last](gray-failures.md)
 - [Validating and pruning pipeline versions](pipeline-versions.md)
+- [Revoking credentials](revoking-credentials.md)
 
 ## Routes and load control
 
@@ -92,5 +93,4 @@ identifier by which other notes cite it.
 - [Traffic generator without per-flow state](traffic-generator.md)
 - [Why generated scenarios fail](generated-scenario-failures.md)
 - [A simulator seed fails at the limit of the quarantine rate](simulator-many-poison-chunks.md)
-- [Simulator seeds that fail on an `error` event of a known issue](simulator-repeated-comparison.md)
-- [Two schedules break P1 and P2 (open, not traced)](simulator-two-untraced-seeds.md)
+- [Three errors of the simulator's checks](simulator-check-errors.md)

@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::string_view kFormatPrefix = "ep1";
 constexpr size_t kIdentifierBytes = 8;
+constexpr size_t kCheckDigitCount = 8;
 
 std::string format_hex(ByteView bytes) {
   return fmt::format("{:02x}", fmt::join(bytes, ""));
@@ -48,7 +49,7 @@ bool is_valid_name(std::string_view name) {
   return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, is_valid);
 }
 
-bool is_issued_credential_id(std::string_view id) {
+bool is_unchecked_credential_id(std::string_view id) {
   return id.size() == 2 * kIdentifierBytes && id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
@@ -79,7 +80,17 @@ std::string CredentialAuthority::sign(const PeerIdentity& identity) const {
 }
 
 std::string CredentialAuthority::issue(CredentialKind kind, const std::string& tenant) const {
-  return sign({.kind = kind, .credential_id = generate_random_hex(kIdentifierBytes), .tenant = tenant});
+  return sign(
+      {.kind = kind, .credential_id = append_check_digits(generate_random_hex(kIdentifierBytes)), .tenant = tenant});
+}
+
+bool CredentialAuthority::has_issued(std::string_view id) const {
+  return id.size() > 2 * kIdentifierBytes && id == append_check_digits(id.substr(0, 2 * kIdentifierBytes));
+}
+
+std::string CredentialAuthority::append_check_digits(std::string_view random_digits) const {
+  return fmt::format("{}{:.{}}", random_digits, compute_signature(fmt::format("id.{}", random_digits)),
+                     kCheckDigitCount);
 }
 
 PeerIdentity CredentialAuthority::verify(std::string_view credential, const ClusterMap& map) const {

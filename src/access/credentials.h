@@ -28,8 +28,8 @@ std::string generate_random_hex(size_t byte_count);
 /// Whether `name` has 1 to 64 ASCII letters, digits, '_' or '-'. Tenants, roles and consumers have such names.
 bool is_valid_name(std::string_view name);
 
-/// Whether `id` has the format of the identifiers that CredentialAuthority::issue creates.
-bool is_issued_credential_id(std::string_view id);
+/// Whether `id` has the format of the releases before 0.4.0, whose identifiers have no check digits.
+bool is_unchecked_credential_id(std::string_view id);
 
 /// Returns what a credential claims, without verifying it; nothing if it is malformed.
 std::optional<PeerIdentity> parse_credential(std::string_view credential);
@@ -41,8 +41,10 @@ class CredentialAuthority {
 
   /// Signs `identity`. Throws Error (kBadInput) unless exactly a tap or a consumer has a tenant, with a valid name.
   std::string sign(const PeerIdentity& identity) const;
-  /// Signs an identity with a new random identifier.
+  /// Signs an identity with a new identifier, which consists of random digits and their check digits.
   std::string issue(CredentialKind kind, const std::string& tenant) const;
+  /// Whether `id` has the check digits of this secret. A mistyped identifier, or another cluster's, does not.
+  bool has_issued(std::string_view id) const;
   std::string sign_node_credential() const {
     return sign({.kind = CredentialKind::kNode, .credential_id = std::string(kNodeCredentialId)});
   }
@@ -55,6 +57,7 @@ class CredentialAuthority {
 
  private:
   std::string compute_signature(std::string_view claims) const;
+  std::string append_check_digits(std::string_view random_digits) const;
 
   std::string secret_;
 };

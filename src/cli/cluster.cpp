@@ -20,6 +20,7 @@ struct ClusterOptions {
   std::filesystem::path config_path;
   std::string name;
   std::vector<std::string> hosts;
+  bool replaces_files = false;
 };
 
 ClusterInitOptions read_init_options(const std::filesystem::path& path) {
@@ -140,8 +141,10 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   certify->add_option("--cluster", options->cluster, "The directory of `cluster init`")->required();
   certify->add_option("NAME", options->name, "Name of the certificate")->required();
   certify->add_option("HOST", options->hosts, "IP addresses or DNS names of its admin API or etcd URLs")->required();
+  certify->add_flag("--replace", options->replaces_files, "Overwrite the existing key and certificate of NAME");
   certify->footer("Example: eagerpipe cluster certify --cluster production ingress-0 10.0.0.10");
-  certify->callback([options] { issue_certificate(options->cluster, options->name, options->hosts); });
+  certify->callback(
+      [options] { issue_certificate(options->cluster, options->name, options->hosts, options->replaces_files); });
 
   CLI::App* const recover = cluster->add_subcommand(
       "recover", "Stop waiting for nodes that will not return, and continue without their data");

@@ -9,6 +9,7 @@
 #include "cli/common_options.h"
 #include "cluster/cluster_init.h"
 #include "node/node_config.h"
+#include "routing/consumer_access.h"
 
 namespace eagerpipe {
 namespace {
@@ -40,8 +41,16 @@ void issue_credential(const CredentialOptions& options) {
 
 void revoke_credential(const CredentialOptions& options) {
   const std::optional<PeerIdentity> identity = parse_credential(options.id);
-  AdminClient(load_client_config(options.cluster))
-      .call_controller("revoke_credential", {{"id", identity ? identity->credential_id : options.id}});
+  const std::string id = identity ? identity->credential_id : options.id;
+  AdminClient(load_client_config(options.cluster)).call_controller("revoke_credential", {{"id", id}});
+  if (is_unchecked_credential_id(id) && id != kAdministratorReaderId) {
+    print_diagnostic(
+        "credential {} is revoked if it exists; an identifier from before 0.4.0 has no check digits, so compare it "
+        "with the client's file\n",
+        id);
+  } else {
+    print_diagnostic("credential {} is revoked\n", id);
+  }
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

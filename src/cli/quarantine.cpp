@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <cstdio>
 #include <memory>
 
@@ -65,11 +66,26 @@ void export_chunk(const QuarantineOptions& options) {
               fmt::format("chunk {} of stream {:?} is not quarantined", options.sequence, options.stream));
 }
 
+size_t count_chunks(const AdminClient& client, const QuarantineOptions& options) {
+  const nlohmann::json chunks =
+      call_ingress_primary(client, "quarantines", {{"tenant", options.tenant}, {"name", options.stream}}).body;
+  return std::ranges::count_if(chunks, [&](const nlohmann::json& chunk) {
+    return chunk.at("tenant") == options.tenant && chunk.at("name") == options.stream;
+  });
+}
+
 void delete_chunks(const QuarantineOptions& options) {
   const AdminClient client(load_client_config(options.cluster));
+  if (count_chunks(client, options) == 0) {
+    throw Error(ExitCode::kBadInput,
+                fmt::format("stream {:?} of tenant {:?} has no quarantined chunk", options.stream, options.tenant));
+  }
   const nlohmann::json answer =
       commit_ingress_request(client, "delete_quarantines", {{"tenant", options.tenant}, {"name", options.stream}});
   print_diagnostic("deleted {} chunks\n", answer.at("deleted_count").get<size_t>());
+  if (const size_t count = count_chunks(client, options); count > 0) {
+    print_diagnostic("{} chunks remain until the stream's next checkpoint; repeat the command then\n", count);
+  }
 }
 
 void add_quarantine_command(CLI::App& app) {

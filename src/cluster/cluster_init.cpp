@@ -38,12 +38,19 @@ void check_pipeline(const PipelineSpec& pipeline) {
   }
 }
 
-void init_cluster(const std::filesystem::path& directory, const ClusterInitOptions& options) {
-  if (std::filesystem::exists(directory / kClusterFile)) {
-    throw Error(ExitCode::kFailure, fmt::format("{} already has a cluster", directory.string()));
+void require_no_cluster(const std::filesystem::path& directory) {
+  for (const char* file : kClusterFiles) {
+    if (std::filesystem::exists(directory / file)) {
+      throw Error(ExitCode::kFailure, fmt::format("{} already has a cluster's {}", directory.string(), file));
+    }
   }
+}
+
+void init_cluster(const std::filesystem::path& directory, const ClusterInitOptions& options) {
+  require_no_cluster(directory);
   check_pipeline(options.pipeline);
-  ClusterIdentity identity{.secret = options.secret.empty() ? generate_random_hex(kSecretBytes) : options.secret};
+  ClusterIdentity identity{.secret = options.secret.empty() ? generate_random_hex(kSecretBytes) : options.secret,
+                           .has_checked_credential_ids = true};
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
   SHA256(to_bytes(identity.secret).data(), identity.secret.size(), digest.data());
   identity.id = decode<uint64_t>(digest);
@@ -80,9 +87,19 @@ void init_cluster(const std::filesystem::path& directory, const ClusterInitOptio
 }
 
 void issue_certificate(const std::filesystem::path& directory, const std::string& name,
-                       const std::vector<std::string>& hosts) {
+                       const std::vector<std::string>& hosts, bool replaces_files) {
   if (!is_valid_name(name) || name == "ca") {
     throw Error(ExitCode::kUsage, fmt::format("certificate name {:?} is invalid; expected a node's name", name));
+  }
+  const std::filesystem::path tls_directory = (directory / kAuthorityFile).parent_path();
+  const std::filesystem::path certificate_path = tls_directory / (name + ".pem");
+  const std::filesystem::path key_path = tls_directory / (name + ".key");
+  for (const std::filesystem::path& path : {key_path, certificate_path}) {
+    if (!replaces_files && std::filesystem::exists(path)) {
+      throw Error(
+          ExitCode::kFailure,
+          fmt::format("{} exists; use another name, or --replace for a new key and certificate", path.string()));
+    }
   }
   const Certificate authority{read_file(directory / kAuthorityFile), read_file(directory / kAuthorityKeyFile)};
   const Certificate certificate = create_certificate(authority, name, hosts);
@@ -92,9 +109,8 @@ void issue_certificate(const std::filesystem::path& directory, const std::string
         "the authority is renewed; give {} to every node, etcd member and client before its old copy expires\n",
         (directory / kAuthorityFile).string());
   }
-  const std::filesystem::path tls_directory = (directory / kAuthorityFile).parent_path();
-  write_private_file(tls_directory / (name + ".pem"), certificate.certificate_pem);
-  write_private_file(tls_directory / (name + ".key"), certificate.private_key_pem);
+  write_private_file(certificate_path, certificate.certificate_pem);
+  write_private_file(key_path, certificate.private_key_pem);
 }
 
 }  // namespace eagerpipe

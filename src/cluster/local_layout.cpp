@@ -93,7 +93,8 @@ class LayoutBuilder {
     init_cluster(directory_, init_);
     if (spec_.is_tls_enabled) {
       // etcd also checks a peer's source address.
-      issue_certificate(directory_, "node", {allocators_.at(spec_.host_index).get_host(), "127.0.0.1"});
+      issue_certificate(directory_, "node", {allocators_.at(spec_.host_index).get_host(), "127.0.0.1"},
+                        /*replaces_files=*/true);
     }
     write_node_configs();
     return processes_;
@@ -222,14 +223,14 @@ void check_roles(const LocalClusterSpec& spec) {
 
 std::vector<LocalProcess> write_local_layout(const std::filesystem::path& directory, const LocalClusterSpec& spec) {
   check_roles(spec);
-  if (std::filesystem::exists(directory / kClusterFile)) {
-    throw Error(ExitCode::kFailure, fmt::format("{} already has a cluster", directory.string()));
-  }
+  require_no_cluster(directory);
   try {
     return LayoutBuilder(directory, spec).build();
   } catch (const Error&) {
-    // Without this file the directory is not a cluster, so a corrected configuration can use it.
-    std::filesystem::remove(directory / kClusterFile);
+    // Without these files the directory is not a cluster, so a corrected configuration can use it.
+    for (const char* file : kClusterFiles) {
+      std::filesystem::remove(directory / file);
+    }
     throw;
   }
 }

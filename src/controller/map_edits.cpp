@@ -20,7 +20,7 @@ using nlohmann::json;
 constexpr size_t kMaxConsumerCount = 1000;
 /// A tenant may own one consumer more than this fraction of the tenants' unused ones, so some stay for other tenants.
 constexpr size_t kTenantConsumerDivisor = 8;
-/// Each revocation sends every node a part of the list, which must not delay heartbeats.
+/// Every node copies the list for each version of the map, which must not delay heartbeats.
 constexpr size_t kMaxRevocationCount = 200'000;
 /// Measuring the map takes a snapshot. This many revocations add far less than kRevocationReserveBytes.
 constexpr size_t kRevocationsPerSizeCheck = 1000;
@@ -161,9 +161,6 @@ void check_revocation_space(const ClusterMap& map) {
 }
 
 json revoke_credential(ClusterMap& map, const std::string& id, const PeerIdentity& caller) {
-  if (!is_issued_credential_id(id)) {
-    refuse("{:?} is not a credential identifier; expected the 16 hexadecimal digits that `issue` printed", id);
-  }
   if (id == caller.credential_id) {
     refuse("credential {} is that of this request, so revoking it would end access", id);
   }

@@ -2,12 +2,13 @@
 
 #include <regex>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "controller/map_edits.h"
 #include "node/map_description.h"
 #include "node/metrics.h"
+#include "routing/consumer_access.h"
 
 namespace eagerpipe {
 namespace {
@@ -82,6 +83,17 @@ std::string find_etcd_error(const EtcdConfig& config) {
     return errors.empty() ? "" : fmt::format("etcd at {} cannot store the map: {}", config.urls.front(), errors.dump());
   } catch (const Error& error) {
     return error.what();
+  }
+}
+
+/// Throws Error (kBadInput) unless `cluster` may have issued a credential with the identifier `id`.
+void check_credential_id(const ClusterIdentity& cluster, const std::string& id) {
+  if (!CredentialAuthority(cluster.secret).has_issued(id) && id != kAdministratorReaderId &&
+      (cluster.has_checked_credential_ids || !is_unchecked_credential_id(id))) {
+    throw Error(
+        ExitCode::kBadInput,
+        fmt::format("this cluster has issued no credential {:?}; expected the hexadecimal digits that `issue` printed",
+                    id));
   }
 }
 
@@ -187,6 +199,9 @@ std::function<json(const json&)> AdminServer::find_handler(const HttpRequestHead
   }
   return [this, caller, target = match.str(1), name = match.str(2)](const json& arguments) {
     if (target == "controller") {
+      if (name == "revoke_credential") {
+        check_credential_id(node_.get_config().cluster, arguments.at("id"));
+      }
       return node_.call_controller(name, arguments, caller);
     }
     if (target == "faults") {

@@ -163,6 +163,7 @@ ClusterIdentity read_cluster_identity(const std::filesystem::path& path) {
   for (const Address& address : controllers) {
     identity.controllers.push_back({address});
   }
+  reader.visit("checked_credential_ids", identity.has_checked_credential_ids);
   reader.reject_unread_keys();
   return identity;
 }
@@ -172,8 +173,10 @@ std::string format_cluster_identity(const ClusterIdentity& identity) {
   for (const Endpoint& endpoint : identity.controllers) {
     controllers.push_back(format_address(endpoint.front()));
   }
-  return format_toml(toml::table{
-             {"id", fmt::format("{:016x}", identity.id)}, {"secret", identity.secret}, {"controllers", controllers}}) +
+  return format_toml(toml::table{{"id", fmt::format("{:016x}", identity.id)},
+                                 {"secret", identity.secret},
+                                 {"controllers", controllers},
+                                 {"checked_credential_ids", identity.has_checked_credential_ids}}) +
          "\n";
 }
 

@@ -29,6 +29,8 @@ struct ClusterIdentity {
   uint64_t id = 0;
   std::string secret;
   std::vector<Endpoint> controllers;
+  /// False if a release before 0.4.0 has created the cluster. A mistyped identifier can then pass for one of its own.
+  bool has_checked_credential_ids = false;
 };
 
 ClusterIdentity read_cluster_identity(const std::filesystem::path& path);

@@ -41,6 +41,18 @@ TEST(CredentialsTest, AnyChangeInvalidatesACredential) {
   }
 }
 
+TEST(CredentialsTest, AnyChangeInvalidatesAnIdentifier) {
+  const std::string id = parse_credential(kAuthority.issue(CredentialKind::kTap, "acme"))->credential_id;
+  EXPECT_TRUE(kAuthority.has_issued(id));
+  EXPECT_FALSE(CredentialAuthority("other").has_issued(id));
+  for (size_t index = 0; index < id.size(); ++index) {
+    std::string changed = id;
+    changed[index] = changed[index] == '0' ? '1' : '0';
+    EXPECT_FALSE(kAuthority.has_issued(changed));
+    EXPECT_FALSE(kAuthority.has_issued(id.substr(0, index)));
+  }
+}
+
 TEST(CredentialsTest, RevokedCredentialIsRefused) {
   const std::string credential = kAuthority.issue(CredentialKind::kAdmin, "");
   EXPECT_THROW(kAuthority.verify(credential, {.revoked_credential_ids = {parse_credential(credential)->credential_id}}),

@@ -19,7 +19,7 @@ def test_certify_renews_an_expiring_authority_and_keeps_its_certificates_valid(s
     shutil.copy(tls_directory / "old-ca.pem", tls_directory / "ca.pem")
     shutil.copy(tls_directory / "node.pem", tls_directory / "old-node.pem")
     host = urlsplit(cluster.get_node("sink-0")["admin_url"]).hostname
-    notice = cluster.run("cluster", "certify", "node", host, "127.0.0.1").stderr
+    notice = cluster.run("cluster", "certify", "--replace", "node", host, "127.0.0.1").stderr
     cluster.up()
     assert cluster.request("sink-0", "/status")["certificate"]["remaining_s"] > 3000 * 86400
     assert "the authority is renewed" in notice

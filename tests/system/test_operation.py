@@ -66,7 +66,7 @@ def test_listening_beyond_loopback_needs_tls_or_the_waiver(tmp_path):
     assert check("network.allow_plaintext = true").returncode == 0
     refusal = check(tls)
     assert refusal.returncode == ExitCode.BAD_CONFIGURATION and "does not name 127.0.0.1" in refusal.stderr
-    run_eagerpipe("cluster", "certify", "--cluster", tmp_path, "sink-0", "127.0.0.1")
+    run_eagerpipe("cluster", "certify", "--cluster", tmp_path, "--replace", "sink-0", "127.0.0.1")
     assert "log.limit_bytes = 1073741824" in check(tls).stdout
 
 

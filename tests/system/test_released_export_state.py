@@ -10,17 +10,20 @@ from test_reader_restore import create_backup, restore_backup, send_query
 
 database = pytest.fixture(start_database, name="database")
 
+# No earlier release has the prefix of 4 bytes.
 # The encoding of 0.2.0 is the count of the positions, and the first four fields of each. These tests have one.
 STREAM_POSITIONS = {
     "0.1.0": "NULL",
-    "0.2.0": "substring(stream_positions FOR 29)",
-    "0.3.0": "stream_positions",
+    "0.2.0": "substring(stream_positions FROM 5 FOR 29)",
+    "0.3.0": "substring(stream_positions FROM 5)",
 }
 
 
 def export_with_state_of_release(cluster: Cluster, server: Database, release: str) -> None:
     export_once(cluster, server.url)
-    server.query(f"UPDATE eagerpipe_cursors SET stream_positions = {STREAM_POSITIONS[release]}")
+    server.query(
+        f"UPDATE eagerpipe_cursors SET partition = partition % 65536, stream_positions = {STREAM_POSITIONS[release]}"
+    )
 
 
 def list_query_names(server: Database) -> list[str]:

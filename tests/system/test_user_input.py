@@ -48,7 +48,7 @@ def test_mistyped_changes_are_refused(start_cluster, tmp_path):
     new_cluster.run("cluster", "init", "--config", tmp_path / "init.toml")
     for target, arguments, exit_status, cause in [
         (cluster, ("pipeline", "apply", tmp_path / "typo.toml"), ExitCode.BAD_CONFIGURATION, "no [[pipeline.stages]]"),
-        (cluster, ("credential", "revoke", "acme"), ExitCode.BAD_INPUT, "16 hexadecimal digits"),
+        (cluster, ("credential", "revoke", "acme"), ExitCode.BAD_INPUT, "hexadecimal digits"),
         (new_cluster, ("cluster", "certify", "sink-0", "127.0.0.1:7400"), ExitCode.USAGE, "without a port"),
     ]:
         result = target.run(*arguments, check=False)
