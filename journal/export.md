@@ -108,7 +108,7 @@ another session had taken a snapshot, a commit's two statements on `eagerpipe_cu
 | Add a `revision` column to the primary key | Built, and fast. But it needs the tables' owner, and a `pg_dump` whose snapshot precedes the upgrade fails on the dropped index. |
 | Count updates in the unused upper bits of `partition` | Chosen: each update has a new key, and neither the schema nor the privileges change. |
 
-The check for a restored table now looks up the writer's exact keys instead of scanning the consumer's rows. RESULT The table still
+The check for a restored table now looks up the writer's exact keys instead of scanning the consumer's rows. The table still
 grows while the snapshot lasts.
 
 The first regression test also passed on the old code: updates within a page add no index entry. It now prevents those with a second index.

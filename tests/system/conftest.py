@@ -25,6 +25,13 @@ PROGRAM = BUILD_DIRECTORY / "eagerpipe"
 TIMEOUT_S = 120
 DEFECT_REPORT = re.compile(r"^.*(?:check failed|Sanitizer|runtime error).*", re.MULTILINE)
 CRASH_SIGNALS = (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV)
+# These wait for about a minute or more, so a late start would prolong a parallel run.
+LONG_TESTS = {
+    "test_exporter_keeps_its_links_during_a_commit_of_40_seconds",
+    "test_long_replay_beside_a_later_upload_splits_no_flow",
+    "test_reader_times_out_on_a_result_that_never_arrives_whole",
+    "test_upload_is_read_before_its_sender_would_discard_it",
+}
 
 
 class ExitCode(IntEnum):
@@ -37,6 +44,10 @@ class ExitCode(IntEnum):
     BAD_INPUT = 65
     ACCESS_DENIED = 77
     BAD_CONFIGURATION = 78
+
+
+def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
+    items.sort(key=lambda item: item.originalname not in LONG_TESTS)
 
 
 def get_sanitizer_flags() -> str:

@@ -60,7 +60,14 @@ def list_descendants(pid: int) -> list[int]:
     return children + [descendant for child in children for descendant in list_descendants(child)]
 
 
-@pytest.mark.parametrize("scenario", sorted(FAULT_DIRECTORY.glob("*.json")), ids=lambda path: path.stem)
+# Their criteria of throughput need CPU time, so at most four run at once.
+FAULT_SCENARIOS = [
+    pytest.param(path, id=path.stem, marks=pytest.mark.xdist_group(f"scenarios{index % 4}"))
+    for index, path in enumerate(sorted(FAULT_DIRECTORY.glob("*.json")))
+]
+
+
+@pytest.mark.parametrize("scenario", FAULT_SCENARIOS)
 def test_promises_hold_under_fault(scenario: Path, tmp_path: Path) -> None:
     report = run_scenario(scenario, tmp_path)
     assert report["faults"]
