@@ -55,6 +55,11 @@ uint64_t get_state_bytes(const TenantUsage& tenant) {
   return tenant.retained_bytes - std::min(tenant.retained_bytes, tenant.backlog_bytes);
 }
 
+/// Includes the least charge of each stream's record. Each of the tenant's streams shares the ownership of `tenant`.
+uint64_t estimate_log_bytes(const std::shared_ptr<TenantUsage>& tenant) {
+  return tenant->retained_bytes + static_cast<uint64_t>(tenant.use_count() - 1) * kEntryChargeBytes;
+}
+
 uint64_t get_unreserved_bytes(const ReplicatedLog& log) {
   return log.get_capacity_bytes() - get_state_reserve_bytes(log);
 }
@@ -102,7 +107,7 @@ std::string_view LogAdmission::check_new_stream(const std::string& tenant, Parti
   const LogUsage fullest = log_.get_usage(partition);
   const bool is_small = max_percent == kMaxSmallTenantUsePercent &&
                         (usage == tenants_.end() ||
-                         usage->second->retained_bytes <= fullest.capacity_bytes / kCapacityPerNegligibleBacklog);
+                         estimate_log_bytes(usage->second) <= fullest.capacity_bytes / kCapacityPerNegligibleBacklog);
   if (get_own_usage(log_).exceeds_percent(max_percent) ||
       fullest.exceeds_percent(is_small ? kMaxSmallTenantUsePercent : kMaxNewStreamUsePercent)) {
     return kLogFullReason;
