@@ -7,8 +7,9 @@
 
 namespace eagerpipe::transport {
 
-/// Decides how much latency a shard spends to save wake-ups and TCP messages: nothing while it is lightly loaded, and
-/// at most `transport.max_batch_interval_ms` per link. See journal/event-batching.md.
+/// Decides how much latency a shard spends to save wake-ups and TCP messages: nothing while it is lightly loaded, a
+/// third of `transport.max_batch_interval_ms` per link while it is busy, and all of it near saturation. See
+/// journal/event-batching.md.
 class BatchPolicy {
  public:
   /// The links of one service and direction, among which the shard's output of one kind is divided.

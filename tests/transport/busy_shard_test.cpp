@@ -38,11 +38,17 @@ class BusyShardTest : public testing::Test {
   TestSender& stream = link.open(0);
 };
 
-TEST_F(BusyShardTest, OnlyABusySenderBatchesSmallOutput) {
+TEST_F(BusyShardTest, BatchIntervalRisesWithTheSendersLoad) {
+  const auto count_arrivals_under_load = [&](Duration busy_time) {
+    const Computation computation(sender, busy_time, 100us);
+    count_arrivals();
+    count_arrivals();
+    return count_arrivals();
+  };
   EXPECT_GT(count_arrivals(), 1900);
-  const Computation computation(sender, 70us, 100us);
-  count_arrivals();
-  EXPECT_THAT(count_arrivals(), testing::AllOf(testing::Gt(140), testing::Lt(250)));
+  // The intervals are 2 and 6 ms.
+  EXPECT_THAT(count_arrivals_under_load(45us), testing::AllOf(testing::Gt(420), testing::Lt(600)));
+  EXPECT_THAT(count_arrivals_under_load(88us), testing::AllOf(testing::Gt(140), testing::Lt(200)));
   simulation.run_for(10ms);
   EXPECT_EQ(receiver.received_bytes, stream.requested_bytes);
 }
