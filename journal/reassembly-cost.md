@@ -83,3 +83,35 @@ part of reading a quarter to a third. Five times Suricata would be 0.4 s, less t
 
 Mapping the file instead of reading it was not tried. The chunk cutter would then take a cache miss per packet, and a file
 that shrinks would kill the process.
+
+## 0.4.0
+
+`analyze` had gone from 0.77 core-s/GB in 0.2.0 to 1.10 in 0.3.0: 0.25 for searching packets for file headers, and 0.07 for copying
+unacknowledged TCP bytes. These changes leave results and snapshots as they were. Their gains were measured as prototypes, on four Xeon vCPUs:
+
+| Change | Gain |
+| --- | --- |
+| Search for file headers with AVX2 or AVX-512, and read an intact pcap packet without the general decision | Most of 15% of `analyze` on generated traffic |
+| Prefetch the flows of the next eight packets while an eighth are cold, and compute a sample's entropy once | `reassembly`: 34% on 64-byte packets, 12% on IMIX; it loses 6% on tunnels and 4% on a SYN flood |
+| Evict from a full host table in one pass | 13% of `feature_extraction` in floods |
+
+Prefetching the host tables gained nothing again. With these and [the fixes](wrong-results.md), but without link-time optimization, `analyze` takes this
+share of the CPU time of 0.3.0's release build. Both ran at once on one core, three times, which repeats within a few percent on a busy machine:
+
+| Generated mix | Replayed public captures | Short flows | 64-byte packets | Reordering | Tunnels | QUIC | DNS flood | SYN flood |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.84 to 0.86 | 0.94 to 0.98 | 0.91 to 0.95 | 0.83 to 0.87 | 0.91 to 0.95 | 0.88 to 0.96 | 0.96 | 0.95 to 0.96 | 0.97 to 0.99 |
+
+**What remains is flat.** On a Zen 4 processor, `stage_cost --stages 1` with 1,875 streams and a snapshot per ten chunks takes 0.82 ns/byte. SHA-256 is
+about 40% of the stage and copies 7%; no other function has 5%. The 16-lane kernel takes 0.29 ns/byte there, within 15% of the 920 cycles that its
+instructions need on 256-bit units, and 84% of its lanes are busy. SHA-NI takes 0.31. Builds that shared a core, three runs:
+
+| Tried | Change of CPU time |
+| --- | --- |
+| Set a packet's fields in place, which removes a store-forwarding stall (kept) | -0.5 to -0.9% |
+| No AVX-512 | +3 to +5% |
+| AVX-512 only with 16 messages; Zen 5 would lose by it | -1 to -1.3% |
+| A pool of 1.5 MiB instead of 0.5 | -1 to +1% |
+| End a kernel call with its shortest lane, after at least 4, 8 or 16 blocks | +8%, +3%, +1% |
+
+The wrong guess was that idle lanes were the loss: more calls cost more than the lanes gained. Only not hashing payload would halve the stage, and that changes results.

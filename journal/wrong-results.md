@@ -42,7 +42,8 @@ With 1,000 unanswered SYNs per second, 500 connections with a heartbeat became 1
 
 - **A second heap for short flows.** A flow that closes would have to move, which needs an indexed heap.
 - **Lists by class.** Each packet would touch two more flows.
-- **Rank all flows and evict a sixteenth** (chosen). It needs no state. A SYN flood takes 2.8 to 3.0 s for 40 MB, against 2.6 to 2.8 before.
+- **Rank all flows and evict a share** (chosen). It needs no state. With a fixed 1/16, the scan was a tenth of `analyze` in a SYN flood, so the
+  share is 1/8 while finished flows fill it, and down to 1/32 otherwise.
 
 With established flows in most of the table, the newest flows would be evicted before their replies, so an eighth is spared for 5 s. One second was too little.
 

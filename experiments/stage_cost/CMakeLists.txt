@@ -1,2 +1,3 @@
 add_executable(stage_cost EXCLUDE_FROM_ALL stage_cost.cpp)
 target_link_libraries(stage_cost PRIVATE CLI11::CLI11 eagerpipe_pipeline eagerpipe_traffic)
+eagerpipe_optimize_program(stage_cost)

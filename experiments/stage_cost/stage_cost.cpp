@@ -2,6 +2,7 @@
 // is in cache. The default is an eighth of the streams, at 30 Gb/s in all, of bench/scenarios/kinsale.json.
 #include <chrono>
 #include <cmath>
+#include <ctime>
 #include <random>
 
 #include <CLI/CLI.hpp>
@@ -13,7 +14,12 @@
 namespace eagerpipe {
 namespace {
 
-using Clock = std::chrono::steady_clock;
+/// CPU time, so that two builds can share one core, and with it the interference of other programs.
+std::chrono::nanoseconds get_thread_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 struct Options {
   size_t stream_count = 3750;
@@ -42,8 +48,8 @@ struct MeasuredStage {
   std::string type;
   std::unique_ptr<Stage> stage;
   std::unique_ptr<BufferOutput> output = std::make_unique<BufferOutput>();
-  Clock::duration time{};
-  Clock::duration snapshot_time{};
+  std::chrono::nanoseconds time{};
+  std::chrono::nanoseconds snapshot_time{};
   uint64_t output_bytes = 0;
 };
 
@@ -73,10 +79,10 @@ std::vector<Stream> create_streams(const Options& options, std::vector<MeasuredS
 /// As in a cluster, the barrier directly follows a chunk.
 void take_snapshots(const Stream& stream, std::vector<MeasuredStage>& stages) {
   for (size_t index = 0; index < stages.size(); ++index) {
-    const auto start = Clock::now();
+    const auto start = get_thread_time();
     Bytes snapshot;
     stream.processors[index]->write_snapshot(snapshot);
-    stages[index].snapshot_time += Clock::now() - start;
+    stages[index].snapshot_time += get_thread_time() - start;
   }
 }
 
@@ -93,7 +99,7 @@ size_t run_chunk(Stream& stream, double time_factor, Bytes& frame, std::vector<M
     for (size_t index = 0; index < stages.size(); ++index) {
       StreamProcessor& processor = *stream.processors[index];
       MeasuredStage& stage = stages[index];
-      const auto start = Clock::now();
+      const auto start = get_thread_time();
       if (offset == 0) {
         processor.begin_chunk(chunk, *stage.output);
       }
@@ -101,7 +107,7 @@ size_t run_chunk(Stream& stream, double time_factor, Bytes& frame, std::vector<M
       if (offset + part.size() == chunk.byte_count) {
         processor.finish_chunk(chunk, *stage.output);
       }
-      stage.time += Clock::now() - start;
+      stage.time += get_thread_time() - start;
       input = stage.output->take_bytes();
       stage.output_bytes += input.size();
     }

@@ -9,7 +9,9 @@ namespace {
 using enum AppProtocol;
 
 /// Above the two hours after which TCP sends a keep-alive by default.
-constexpr uint32_t kLifetimeS = 3 * 3600;
+constexpr uint32_t kTcpLifetimeS = 3 * 3600;
+/// Every UDP flow ends without a close, so its entry lasts only as long as a generous NAT binding.
+constexpr uint32_t kUdpLifetimeS = 900;
 constexpr size_t kMaxEntryCount = 4096;
 
 /// The hash does not depend on which endpoint is the client, because a flow without a handshake guesses that.
@@ -46,8 +48,8 @@ void IdleConnections::complete_record(DecodedFlowRecord& flow) {
     }
     const uint32_t now_s = to_table_seconds(summary.time_ns);
     protocols_->enforce_limits(now_s, kMaxEntryCount - 1);
-    protocols_->find_or_insert(hash_endpoints(identity), now_s, 0) = {now_s, kLifetimeS,
-                                                                      static_cast<uint32_t>(flow.app_protocol)};
+    protocols_->find_or_insert(hash_endpoints(identity), now_s, 0) = {
+        now_s, identity.protocol == kTcp ? kTcpLifetimeS : kUdpLifetimeS, static_cast<uint32_t>(flow.app_protocol)};
   }
 }
 

@@ -45,17 +45,16 @@ class CaptureParser {
   /// `record` is get_framer().measure(bytes), and all its bytes are present. Sets `packet` if it returns kPacket.
   Outcome parse(CaptureFramer::Record record, const uint8_t* bytes, CapturedPacket& packet) {
     if (record.kind == CaptureFramer::Kind::kPcapPacket && !interfaces_.empty()) [[likely]] {
-      packet = parse_pcap_packet({bytes, record.size});
+      parse_pcap_packet({bytes, record.size}, packet);
       return Outcome::kPacket;
     }
     return parse_other(record, bytes, packet);
   }
 
-  [[gnu::always_inline]] CapturedPacket parse_pcap_packet(ByteView record) const {
-    const ByteView bytes = record.subspan(framer_.get_pcap_record_header_bytes());
-    return {bytes, std::max<uint32_t>(framer_.load<uint32_t>(&record[12]), bytes.size()),
-            interfaces_.empty() ? uint16_t{UINT16_MAX} : interfaces_[0].link_type,
-            framer_.get_pcap_time_ns(record.data()), interfaces_.empty() ? uint8_t{0} : interfaces_[0].fcs_bytes};
+  CapturedPacket parse_pcap_packet(ByteView record) const {
+    CapturedPacket packet;
+    parse_pcap_packet(record, packet);
+    return packet;
   }
 
   /// The packets that pcapng blocks have declared as dropped since the last call.
@@ -117,6 +116,16 @@ class CaptureParser {
       archive(time_offset_s, snapshot_length, link_type, time_resolution);
     }
   };
+
+  /// Sets each field in place, because copying a whole CapturedPacket would stall on those narrower stores.
+  [[gnu::always_inline]] void parse_pcap_packet(ByteView record, CapturedPacket& packet) const {
+    const size_t header_bytes = framer_.get_pcap_record_header_bytes();
+    packet.bytes = {record.data() + header_bytes, record.size() - header_bytes};
+    packet.wire_bytes = std::max<uint32_t>(framer_.load<uint32_t>(&record[12]), record.size() - header_bytes);
+    packet.link_type = interfaces_.empty() ? uint16_t{UINT16_MAX} : interfaces_[0].link_type;
+    packet.time_ns = framer_.get_pcap_time_ns(record.data());
+    packet.fcs_bytes = interfaces_.empty() ? uint8_t{0} : interfaces_[0].fcs_bytes;
+  }
 
   Outcome parse_other(CaptureFramer::Record record, const uint8_t* bytes, CapturedPacket& packet);
   Outcome parse_interface_block(ByteView body);

@@ -449,7 +449,7 @@ void FlowTracker::track_packet(Flow& flow, uint8_t source_index, const DecodedPa
   }
 }
 
-Flow& FlowTracker::create_flow(FlowKey key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns,
+Flow& FlowTracker::create_flow(const FlowKey& key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns,
                                uint32_t first_sequence_number) {
   while (get_flow_bytes() + kFlowStateBytes > context_.get_settings().get_max_flow_bytes()) {
     evict_flows();
@@ -544,8 +544,7 @@ void FlowTracker::remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason) 
 
 void FlowTracker::evict_flows() {
   constexpr size_t kPrefetchDistance = 8;
-  // One scan of all flows frees a share of them, so it costs a constant time for each.
-  const size_t evicted_count = timers_.size() / 16 + 1;
+  size_t finished_count = 0;
   std::vector<std::pair<EvictionRank, uint32_t>> ranks;
   ranks.reserve(timers_.size());
   for (uint32_t index = 0; index < timers_.size(); ++index) {
@@ -553,7 +552,10 @@ void FlowTracker::evict_flows() {
     const Flow& flow = *timers_[index].flow;
     const bool is_among_newest = started_flow_count_ - flow.serial_number <= timers_.size() / 8;
     ranks.emplace_back(get_eviction_rank(flow, context_.get_clock_ns(), is_among_newest), index);
+    finished_count += std::get<EvictionCost>(ranks.back().first) == EvictionCost::kFinished ? 1 : 0;
   }
+  // One scan of all flows frees a share of them, so it costs a constant time for each.
+  const size_t evicted_count = std::clamp(finished_count, timers_.size() / 32 + 1, timers_.size() / 8 + 1);
   const std::span victims = std::span(ranks).first(evicted_count);
   std::ranges::nth_element(ranks, ranks.begin() + static_cast<ptrdiff_t>(evicted_count - 1));
   std::ranges::sort(victims);
@@ -564,9 +566,11 @@ void FlowTracker::evict_flows() {
   const auto kept_end = std::remove_if(timers_.begin(), timers_.end(), [](const Timer& timer) { return !timer.flow; });
   std::make_heap(timers_.begin(), kept_end, std::greater());
   context_.count_anomaly(Anomaly::kFlowEvicted, evicted_count);
-  for (std::unique_ptr<Flow>& flow : flows) {
+  for (size_t index = 0; index < flows.size(); ++index) {
+    prefetch_flow(*flows[std::min(index + kPrefetchDistance, flows.size() - 1)]);
+    flows_.prefetch(*flows[std::min(index + kPrefetchDistance / 2, flows.size() - 1)]);
     timers_.pop_back();  // One at a time, because the free indexes are derived from the number of timers.
-    remove_flow(std::move(flow), FlowEndReason::kForced);
+    remove_flow(std::move(flows[index]), FlowEndReason::kForced);
   }
 }
 

@@ -117,7 +117,7 @@ class FlowTracker {
   void track_packet(Flow& flow, uint8_t source_index, const DecodedPacket& packet, const PacketOrigin& origin,
                     int64_t time_ns);
 
-  Flow& create_flow(FlowKey key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns,
+  Flow& create_flow(const FlowKey& key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns,
                     uint32_t first_sequence_number);
 
   /// Fills in a flow that has only its key, its index and its position in flows_.
@@ -127,7 +127,7 @@ class FlowTracker {
   FlowSummary summarize(Flow& flow, FlowEndReason reason) const;
   void emit_flow_end(Flow& flow, FlowEndReason reason);
   void remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason);
-  /// Ends a sixteenth of the flows, in the order of flow_eviction.h.
+  /// Ends 1/32 of the flows, or up to 1/8 if those are finished, in the order of flow_eviction.h.
   void evict_flows();
 
   uint64_t get_deadline_ns(const Flow& flow) const;

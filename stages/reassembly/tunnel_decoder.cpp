@@ -343,7 +343,9 @@ DecodeStatus decode_ip_tunnel(PacketBytes bytes, DecodedPacket& packet) {
 
 DecodeStatus decode_udp_tunnel(PacketBytes bytes, DecodedPacket& packet) {
   if (!has_bytes(bytes, kMinTunnelBytes)) {
-    return kDecoded;
+    // The last CAPWAP fragment of a frame can have a single byte after its header.
+    const bool is_capwap = packet.destination_port == kCapwapPort || packet.source_port == kCapwapPort;
+    return is_capwap && has_bytes(bytes, 9) ? decode_capwap(bytes, packet) : kDecoded;
   }
   switch (const uint16_t port = packet.destination_port) {
     case kVxlanPort:

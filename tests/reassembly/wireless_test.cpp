@@ -66,6 +66,12 @@ TEST(Wireless, CapwapFragmentsAreReassembledInAnyOrder) {
   }
 }
 
+TEST(Wireless, LastCapwapFragmentMayHaveOneByte) {
+  std::string frame = make_udp_frame(kPayload);
+  frame.resize(3 * 96 + 1);
+  expect_payload(reassemble_frames(make_capwap_fragments(frame, 0)), 4);
+}
+
 TEST(Wireless, CapwapFrameWithALostFragmentIsReported) {
   std::vector<std::string> fragments = make_capwap_fragments(make_udp_frame(kPayload), 0);
   fragments[1] = make_capwap_fragments(make_udp_frame(kPayload), 0, 2)[1];
