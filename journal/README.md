@@ -28,6 +28,7 @@ identifier by which other notes cite it.
 - [Fair scheduling](fair-scheduling.md)
 - [End-to-end payload checksums](payload-checksums.md)
 - [Carried checksums and zero-copy sends](zero-copy-sends.md)
+- [Reassembly on the ingress hosts](shared-hosts.md)
 - [TLS on links](tls.md)
 
 ## Logs and replication
