@@ -129,6 +129,7 @@ void LogStore::ensure_partition_count(size_t count) {
 }
 
 void LogStore::set_header(PartitionId partition, const CopyHeader& header) {
+  EAGERPIPE_CHECK(partition < partitions_.size());
   partitions_[partition].header = header;
   BranchPath& branches = partitions_[partition].header.branches;
   const size_t max_count = compute_max_branch_count(limit_bytes_, partitions_.size());
@@ -160,6 +161,7 @@ void LogStore::discard_payload(const EntryPointer& entry) {
 }
 
 void LogStore::drop_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index) {
+  EAGERPIPE_CHECK(partition < partitions_.size());
   PartitionCopy& copy = partitions_[partition];
   copy.remove_range(first_index, end_index, [this](EntryPointer entry) { discard_entry(std::move(entry)); });
   segments_.append_record(LogRecordType::kDrop, {view_object(DropRecord{first_index, end_index, partition})});
@@ -197,6 +199,7 @@ void LogStore::apply_releases(const EntryPointer& entry) {
 }
 
 void LogStore::commit(PartitionId partition, EntryIndex index, absl::FunctionRef<void(const Entry&)> on_committed) {
+  EAGERPIPE_CHECK(partition < partitions_.size());
   PartitionCopy& copy = partitions_[partition];
   while (copy.header.committed_index < index) {
     const EntryPointer entry = copy.find_next_entry(copy.header.committed_index);
@@ -329,6 +332,7 @@ void LogStore::register_entry(const Entry& entry, LogPosition position) {
 
 void LogStore::remove_live_bytes(LogPosition position, size_t size) {
   Segment& segment = segments_.get_segment(get_sequence(position));
+  EAGERPIPE_CHECK(size <= segment.live_bytes);
   segment.live_bytes -= size;
   if (segment.live_bytes == 0) {
     segment.entry_ids.clear();
@@ -395,6 +399,7 @@ PayloadWriter::~PayloadWriter() {
 }
 
 void PayloadWriter::reserve_space(uint64_t size) {
+  EAGERPIPE_CHECK(can_grow(size));
   store_.used_bytes_ += get_payload_charge(reserved_bytes_ + size) - get_payload_charge(reserved_bytes_);
   reserved_bytes_ += size;
 }
@@ -421,6 +426,7 @@ Entry& PayloadWriter::close_payload() {
 }
 
 EntryPointer PayloadWriter::finish() {
+  EAGERPIPE_CHECK(gathered_.empty() && entry_->fields.index > 0);
   store_.used_bytes_ -= kEntryReservationBytes + get_payload_charge(reserved_bytes_);
   store_.insert_entry(entry_);
   return std::move(entry_);

@@ -20,12 +20,13 @@ const PartitionCopy::Entries& PartitionCopy::get_entries() const {
 
 void PartitionCopy::insert_into_trees(RecentEntry recent) const {
   max_tree_index_ = std::max(max_tree_index_, recent.index);
+  const size_t previous_count = entries_.size();
   indexes_by_key_.insert(indexes_by_key_.end(), {recent.key, recent.index});
   if (recent.entry->is_absent) {
     absent_indexes_.insert(absent_indexes_.end(), recent.index);
   }
   entries_.emplace_hint(entries_.end(), recent.index, std::move(recent.entry));
-  EAGERPIPE_CHECK(entries_.size() == indexes_by_key_.size());
+  EAGERPIPE_CHECK(entries_.size() == previous_count + 1 && indexes_by_key_.size() == entries_.size());
 }
 
 void PartitionCopy::move_recent_entries() const {

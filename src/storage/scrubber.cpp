@@ -9,9 +9,9 @@
 namespace eagerpipe {
 namespace {
 
-/// More than the largest record. With kMaxPartInterval, the rate is about 4 MiB/s.
+/// More than the largest record. With kMaxPause, the rate is about 4 MiB/s.
 constexpr size_t kPartBytes = 272U << 10;
-constexpr Duration kMaxPartInterval = 60ms;
+constexpr Duration kMaxPause = 60ms;
 constexpr double kFirstPassBytesPerS = 64U << 20;
 
 }  // namespace
@@ -36,10 +36,9 @@ void Scrubber::read_next_part() {
         if (!data.empty()) {
           verify_part(data.get_bytes());
         }
-        // A slow device gets at least half of its time for other work.
-        const Duration read_duration = loop_.get_time() - start_time;
-        const Duration pause = compute_part_interval(scrubbed_bytes_ - previous_bytes) - read_duration;
-        timer_.start_after(std::min(kMaxPartInterval, std::max(pause, read_duration)));
+        timer_.start_after(compute_pause(segments_.get_segment_count() * segments_.get_segment_bytes(),
+                                         scrubbed_bytes_ - previous_bytes, loop_.get_time() - start_time,
+                                         is_first_pass_));
       });
       return;
     }
@@ -50,11 +49,12 @@ void Scrubber::read_next_part() {
   timer_.start_after(kPassInterval);
 }
 
-Duration Scrubber::compute_part_interval(uint64_t verified_bytes) const {
-  const auto log_bytes = static_cast<double>(segments_.get_segment_count() * segments_.get_segment_bytes());
+Duration Scrubber::compute_pause(uint64_t log_bytes, uint64_t part_bytes, Duration read_duration, bool is_first_pass) {
   const double bytes_per_s =
-      std::max(log_bytes / to_seconds(kMaxPassDuration), is_first_pass_ ? kFirstPassBytesPerS : 1);
-  return from_seconds(static_cast<double>(verified_bytes) / bytes_per_s);
+      std::max(static_cast<double>(log_bytes) / to_seconds(kMaxPassDuration), is_first_pass ? kFirstPassBytesPerS : 1);
+  const Duration interval = from_seconds(static_cast<double>(part_bytes) / bytes_per_s);
+  // A slow device gets half of its time for other work.
+  return std::min(kMaxPause, std::max(interval - read_duration, read_duration));
 }
 
 void Scrubber::verify_part(ByteView bytes) {

@@ -19,12 +19,12 @@ class Scrubber {
   /// The start has not verified the segments up to `unverified_sequence`, so a fast pass through them begins at once.
   Scrubber(EventLoop& loop, LogStore& store, uint64_t unverified_sequence);
 
+  /// Returns the pause after a read that took `read_duration` and verified `part_bytes` of a log of `log_bytes`.
+  static Duration compute_pause(uint64_t log_bytes, uint64_t part_bytes, Duration read_duration, bool is_first_pass);
   uint64_t get_scrubbed_bytes() const { return scrubbed_bytes_; }
 
  private:
   void read_next_part();
-  /// The time from the start of a read of `verified_bytes` to the start of the next.
-  Duration compute_part_interval(uint64_t verified_bytes) const;
   /// `bytes` start with the record at `position_`, which advances past the whole records among them.
   void verify_part(ByteView bytes);
   /// The segment at `position_` is damaged.

@@ -174,6 +174,15 @@ TEST_F(SegmentIndexTest, SegmentOfTinyEntriesHasNoIndex) {
   EXPECT_THAT(find_index_blocks(position), ElementsAre());
 }
 
+TEST(ScrubberTest, RateFollowsTheSizeOfTheLog) {
+  constexpr uint64_t kPartBytes = 200'000;
+  const auto compute_pass_duration = [](uint64_t log_bytes) {
+    return (1ms + Scrubber::compute_pause(log_bytes, kPartBytes, 1ms, false)) * (log_bytes / kPartBytes);
+  };
+  EXPECT_THAT(compute_pass_duration(4'000'000'000'000), testing::AllOf(testing::Gt(12h), testing::Lt(24h)));
+  EXPECT_THAT(compute_pass_duration(1'000'000'000), testing::AllOf(testing::Gt(3min), testing::Lt(6min)));
+}
+
 TEST_F(LogStoreTest, IdleEntryKeepsNoDeadSegmentsInTheLog) {
   restart(8 * kLimitBytes);
   write_entry(500'000);
