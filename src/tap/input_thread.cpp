@@ -26,14 +26,14 @@ void read_input(const InputThread::Options& options) {
         kCommitBytes);
   }
   try {
-    options.input.read({writer, options.ledger.get(), *options.is_stopping, *options.reporter});
+    options.input.read({writer, options.ledger.get(), *options.is_stopping, *options.reporter, options.siblings.get()});
   } catch (const Error& error) {
     if (error.get_exit_code() != ExitCode::kBadInput) {
       throw;
     }
     options.reporter->report_failure(error);
   }
-  writer.finish(options.ledger == nullptr);
+  writer.finish(options.input.kind == LiveInput::Kind::kStream);
   if (const uint64_t count = writer.get_dropped_packet_count(); count > 0) {
     Reporter::print_notice(fmt::format("stream {:?}: {} packets were dropped", options.stream_name, count));
   }

@@ -17,6 +17,7 @@ class InputThread {
     std::shared_ptr<Spool> spool;
     /// Set for a directory.
     std::shared_ptr<FileLedger> ledger;
+    std::shared_ptr<SiblingStreams> siblings;
     std::shared_ptr<Reporter> reporter;
     Duration flush_interval{};
     /// It must never be destroyed.

@@ -15,8 +15,11 @@ namespace eagerpipe {
 
 /// Between the sources of one stream; well below the timeouts of flows.
 inline constexpr Duration kMaxPacketTimeDifference = 20s;
+/// More than the kernel buffers of a pipe, or of both ends of a connection, hold.
+inline constexpr uint64_t kMaxKernelBufferBytes = 16U << 20;
 
 class FileLedger;
+class SiblingStreams;
 
 struct LiveContext {
   SpoolWriter& writer;
@@ -26,12 +29,16 @@ struct LiveContext {
   const std::atomic<bool>& is_stopping;
   /// Damaged input is reported here, and does not end the stream.
   Reporter& reporter;
+  /// Null unless the input is of Kind::kStream.
+  SiblingStreams* siblings = nullptr;
 };
 
 struct LiveInput {
   enum class Kind : uint8_t {
     /// A pipe, connections or an interface.
     kStream,
+    /// A further source of such an input. Its stream has no generation until it has a packet.
+    kSibling,
     kDirectory,
     kFollowedDirectory,
   };
@@ -49,7 +56,7 @@ struct LiveInput {
 LiveInput open_pipe_input(const std::string& path);
 /// What the ledger lacks of a directory's files, oldest first. With `is_followed`, also what is added later.
 LiveInput open_directory_input(const std::filesystem::path& directory, bool is_followed);
-/// PCAP-over-IP: one TCP connection, or with `is_followed` any number.
+/// PCAP-over-IP: one TCP connection, or with `is_followed` any number. A listener gives each source its own stream.
 LiveInput open_connecting_input(const Address& address, bool is_followed);
 LiveInput open_listening_input(const Address& address, bool is_followed, bool is_remote_allowed);
 /// Merges the interfaces' packets in time order. `filter` is a pcap-filter(7) expression, or empty.

@@ -36,6 +36,10 @@ SendJob::SendJob(std::filesystem::path client_path, ClientConfig config, SendSet
                    }},
       has_live_input_(
           std::ranges::any_of(inputs, [](const SendInput& input) { return input.live_input.has_value(); })) {
+  add_streams(std::move(inputs));
+}
+
+void SendJob::add_streams(std::vector<SendInput> inputs) {
   for (SendInput& input : inputs) {
     try {
       streams_.push_back(std::make_unique<SendStream>(context_, std::move(input)));
@@ -82,6 +86,13 @@ std::optional<Error> SendJob::run() {
 bool SendJob::wait_for_credential() {
   for (bool is_last_attempt = false; !is_last_attempt;) {
     std::this_thread::sleep_for(kProgressInterval);
+    for (size_t index = 0; index < streams_.size(); ++index) {
+      add_streams(streams_[index]->take_sibling_inputs());
+      try {
+        streams_[index]->start_input();
+      } catch (const Error&) {  // The next session tries again, and reports it.
+      }
+    }
     is_last_attempt = std::ranges::none_of(streams_, &SendStream::can_input_continue);
     if (load_other_credential()) {
       return true;
@@ -144,14 +155,16 @@ void SendJob::advance_stream(SendStream& stream) {
   } catch (const std::exception&) {
     session_->connection.fail(std::current_exception());
   }
+  add_streams(stream.take_sibling_inputs());
   if (stream.has_ended() && ++ended_stream_count_ == streams_.size()) {
     session_->connection.stop();
   }
 }
 
 void SendJob::advance_streams() {
-  for (const std::unique_ptr<SendStream>& stream : streams_) {
-    advance_stream(*stream);
+  // A stream can add others, which invalidates iterators.
+  for (size_t index = 0; index < streams_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    advance_stream(*streams_[index]);
   }
 }
 

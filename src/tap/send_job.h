@@ -23,6 +23,8 @@ class SendJob {
   std::optional<Error> run();
 
  private:
+  /// Reports those that cannot be used.
+  void add_streams(std::vector<SendInput> inputs);
   void run_session();
   /// Keeps the live inputs spooling until the client file has another credential. Returns false if they end first.
   bool wait_for_credential();

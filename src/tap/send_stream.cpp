@@ -36,11 +36,24 @@ SendStream::SendStream(const Context& context, SendInput input)
              *context.reporter) {
   if (!input_.live_input) {
     file_ = std::make_unique<FileSource>(input_.path, context.settings.chunk_bytes, context.is_memory_scarce);
+  } else if (input_.live_input->kind == LiveInput::Kind::kStream) {
+    siblings_ = std::make_shared<SiblingStreams>(input_.stream_name, [&context](const std::string& name) {
+      return SpoolStore::has_spool(context.location, name);
+    });
   }
 }
 
+std::vector<SendInput> SendStream::take_sibling_inputs() {
+  std::vector<SendInput> inputs;
+  for (auto& [name, input] : siblings_ != nullptr ? siblings_->take_inputs() : SiblingStreams::Inputs()) {
+    inputs.push_back(
+        {.stream_name = name, .live_input = std::move(input), .has_default_name = input_.has_default_name});
+  }
+  return inputs;
+}
+
 void SendStream::start_input() {
-  if (!input_.live_input || thread_ != nullptr) {
+  if (!input_.live_input || thread_ != nullptr || has_ended_) {
     return;
   }
   try {
@@ -51,6 +64,7 @@ void SendStream::start_input() {
                                                                    .input = *input_.live_input,
                                                                    .spool = spool->spool,
                                                                    .ledger = spool->ledger,
+                                                                   .siblings = siblings_,
                                                                    .reporter = context_.reporter,
                                                                    .flush_interval = context_.settings.flush_interval,
                                                                    .is_stopping = &context_.is_stopping,
@@ -106,8 +120,9 @@ void SendStream::start_next_sender(SendSession& session) {
   } else if (thread_ != nullptr && thread_->get_spool().is_drained()) {
     has_sent_input_ || thread_->get_spool().get_released_position().packet_count == 0 ? end() : check_ledger(session);
   } else if (thread_ != nullptr) {
-    // A directory may have nothing new, and must then create no generation. Other input opens its stream at once.
-    const bool opens_early = !input_.live_input->is_directory() && !std::exchange(has_opened_for_input_, true);
+    // A directory or a sibling may have nothing new, and must then create no generation.
+    const bool opens_early =
+        input_.live_input->kind == LiveInput::Kind::kStream && !std::exchange(has_opened_for_input_, true);
     if (opens_early || thread_->get_spool().has_published_fragments()) {
       start_sender(session, &thread_->get_spool());
     }
@@ -276,6 +291,7 @@ void SendStream::end(const std::optional<Error>& failure) {
                                           input_.stream_name, path.string())});
   }
   thread_.reset();
+  input_.live_input.reset();
 }
 
 bool SendStream::expects_input() const {

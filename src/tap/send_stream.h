@@ -12,6 +12,7 @@
 #include "tap/file_source.h"
 #include "tap/input_sender.h"
 #include "tap/input_thread.h"
+#include "tap/sibling_streams.h"
 #include "tap/spool_store.h"
 
 namespace eagerpipe {
@@ -66,6 +67,10 @@ class SendStream {
 
   /// Does what is due; it is called periodically too. Throws Error (kAccessDenied) if the session is refused.
   void advance(SendSession& session);
+  /// Starts to spool its live input, unless it has. Throws Error.
+  void start_input();
+  /// Returns each further stream that its input has asked for once.
+  std::vector<SendInput> take_sibling_inputs();
   /// Must be called before a session is destroyed.
   void leave_session();
 
@@ -94,7 +99,6 @@ class SendStream {
     Error failure;
   };
 
-  void start_input();
   void start_next_sender(SendSession& session);
   /// Sends `spool`, or the file if that is null.
   void start_sender(SendSession& session, PendingSource* spool);
@@ -113,6 +117,7 @@ class SendStream {
   const Context& context_;
   SendInput input_;
   SpoolStore store_;
+  std::shared_ptr<SiblingStreams> siblings_;
   std::unique_ptr<InputThread> thread_;
   std::unique_ptr<FileSource> file_;
   std::unique_ptr<DryRun> dry_run_;

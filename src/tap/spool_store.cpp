@@ -94,6 +94,15 @@ SpoolLocation::SpoolLocation(const fs::path& directory, const fs::path& client_p
   unidentified_roots.assign(roots.begin(), roots.end());
 }
 
+std::optional<bool> SpoolStore::has_spool(const SpoolLocation& location, const std::string& stream_name) {
+  const fs::path directory = location.root / get_directory_name(location.tenant, stream_name);
+  if (std::error_code ignored; !fs::exists(directory, ignored)) {
+    return std::nullopt;
+  }
+  return std::ranges::any_of(list_directory(directory),
+                             [](const fs::path& path) { return path.filename().string().starts_with(kSpoolPrefix); });
+}
+
 SpoolStore::SpoolStore(const SpoolLocation& location, const std::string& stream_name, Spool::Settings settings,
                        Reporter& reporter)
     : location_(location),

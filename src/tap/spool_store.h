@@ -38,6 +38,9 @@ class SpoolStore {
     std::shared_ptr<FileLedger> ledger;
   };
 
+  /// Whether a tap has left a spool of `stream_name`, of any cluster; nothing if none has spooled for that name.
+  static std::optional<bool> has_spool(const SpoolLocation& location, const std::string& stream_name);
+
   /// Locks the spools that are known to be this cluster's. It creates nothing.
   SpoolStore(const SpoolLocation& location, const std::string& stream_name, Spool::Settings settings,
              Reporter& reporter);

@@ -125,13 +125,7 @@ void SpoolWriter::wait_for_file_system(const NoSpaceError& error) {
   if (!std::exchange(has_reported_full_file_system_, true)) {
     Reporter::print_notice(fmt::format("{}; the input is read only as space becomes free", error.what()));
   }
-  wait_for_space(true);
-}
-
-void SpoolWriter::wait_for_space(bool is_file_system_full) {
-  const TimePoint start_time = Clock::now();
-  spool_.wait_for_release(kMaxWait, is_file_system_full);
-  wait_time_ += Clock::now() - start_time;
+  spool_.wait_for_release(kMaxWait, true);
 }
 
 int SpoolWriter::run_timers() {
@@ -159,7 +153,7 @@ void SpoolWriter::wait_for_release() {
   if (!spool_.has_published_fragments() && !has_space()) {
     publish();
   }
-  wait_for_space(false);
+  spool_.wait_for_release(kMaxWait);
 }
 
 }  // namespace eagerpipe

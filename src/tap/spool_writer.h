@@ -55,9 +55,9 @@ class SpoolWriter {
   bool has_space(uint64_t reserved_bytes = 0) const;
   /// Waits briefly for a release. It publishes first if nothing else could be released.
   void wait_for_release();
-  /// Returns the time for which it has waited for space since the previous call.
-  Duration take_wait_time() { return std::exchange(wait_time_, 0s); }
 
+  /// Any thread may read its directory and its settings.
+  const Spool& get_spool() const { return spool_; }
   size_t get_read_bytes() const;
   uint32_t get_chunk_bytes() const { return spool_.get_settings().chunk_bytes; }
   Duration get_flush_interval() const { return flush_interval_; }
@@ -69,7 +69,6 @@ class SpoolWriter {
   /// `header` has what is not derived from the bytes; `packet_count` is of the bytes.
   void append(FragmentHeader header, ByteView bytes = {}, uint64_t packet_count = 0);
   void wait_for_file_system(const NoSpaceError& error);
-  void wait_for_space(bool is_file_system_full);
 
   Spool& spool_;
   State state_;
@@ -79,7 +78,6 @@ class SpoolWriter {
   InputPosition published_;
   TimePoint publication_time_;
   TimePoint next_quiet_time_;
-  Duration wait_time_{};
   uint64_t dropped_packet_count_ = 0;
   bool is_input_damaged_ = false;
   bool has_reported_full_file_system_ = false;

@@ -47,18 +47,14 @@ void StreamCapture::write_records() {
   writer_.add_dropped_packets(std::exchange(uncounted_damage_count_, 0));
   if (scanner_.get_packet_count() > packet_count) {
     const Duration now = std::chrono::system_clock::now().time_since_epoch();
-    is_current_ = kind_ == Kind::kInterface || is_current_time(Duration(scanner_.get_time_ns()));
+    is_current_ =
+        kind_ == Kind::kInterface || std::chrono::abs(now - Duration(scanner_.get_time_ns())) <= kMaxCurrentPacketAge;
     if (const Duration first_time(scanner_.get_first_time_ns());
         is_stream_empty && first_time >= kProcessStartTime && first_time <= now) {
       writer_.mark_as_new(true);
     }
     packet_arrival_time_ = Clock::now();
   }
-}
-
-bool StreamCapture::is_current_time(Duration packet_time) {
-  const Duration now = std::chrono::system_clock::now().time_since_epoch();
-  return std::chrono::abs(now - packet_time) <= kMaxCurrentPacketAge;
 }
 
 std::optional<int64_t> StreamCapture::find_quiet_time_ns() const {
@@ -69,16 +65,12 @@ std::optional<int64_t> StreamCapture::find_quiet_time_ns() const {
 }
 
 std::optional<Duration> StreamCapture::find_packet_time() const {
-  if (scanner_.get_packet_count() > 0) {
-    return Duration(scanner_.get_time_ns());
-  }
-  CaptureScanner scanner = scanner_;
-  scanner.scan(cutter_.peek_buffered_bytes());
-  return scanner.get_packet_count() > 0 ? std::optional(Duration(scanner.get_first_time_ns())) : std::nullopt;
+  return scanner_.get_packet_count() > 0 ? std::optional(Duration(scanner_.get_time_ns())) : std::nullopt;
 }
 
 std::string StreamCapture::finish(bool is_interrupted, bool has_read_error) {
   keeps_damage_ &= !is_interrupted;
+  is_truncated_ = has_partial_record();
   if (filter_ && !is_interrupted) {
     filter_->finish();
     append_filtered_records();

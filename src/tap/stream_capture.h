@@ -30,16 +30,17 @@ class StreamCapture {
   void write_records();
   /// If the input has nothing to read now: the packet time that its link has reached, if that is known to be quiet.
   std::optional<int64_t> find_quiet_time_ns() const;
-  /// The time of the last spooled packet, or before the first, of a committed one.
+  /// The time of the last spooled packet.
   std::optional<Duration> find_packet_time() const;
+  Duration get_first_packet_time() const { return Duration(scanner_.get_first_time_ns()); }
   /// Returns why the capture is not intact; empty if it is. With `is_interrupted`, an incomplete last record is no
   /// damage. Either way, one that is left out counts as a dropped packet.
   std::string finish(bool is_interrupted, bool has_read_error = false);
 
   /// The last packet arrived when it was captured, so the capture is no replay and has no backlog.
   bool is_current() const { return is_current_; }
-  /// Whether a packet with `packet_time` that arrives now is current.
-  static bool is_current_time(Duration packet_time);
+  /// After finish: the input has ended inside a record.
+  bool is_truncated() const { return is_truncated_; }
   bool has_partial_record() const {
     return cutter_.get_buffered_bytes() > 0 || (filter_ && filter_->ends_inside_record());
   }
@@ -56,6 +57,7 @@ class StreamCapture {
   ChunkCutter cutter_;
   CaptureScanner scanner_;
   bool is_current_ = false;
+  bool is_truncated_ = false;
   TimePoint packet_arrival_time_;
 };
 
