@@ -106,8 +106,7 @@ std::optional<RecordFilter::Record> RecordFilter::read_record(bool is_at_end) {
 bool RecordFilter::may_be_partial(const Record& record, bool is_at_end) const {
   const bool has_zeros_after = !is_at_end || end_offset_ >= record.end_offset + kHeaderBytes;
   if (!record.is_damaged) {
-    return record.is_pcap_packet && nonzero_end_offset_ < record.end_offset && has_zeros_after &&
-           !accepts_partial_packet_;
+    return record.is_pcap_packet && nonzero_end_offset_ < record.end_offset && has_zeros_after;
   }
   // The trailing length of a whole pcapng block has zeros, but not only.
   return !is_finished_ && record.offset < nonzero_end_offset_ && record.end_offset <= end_offset_ &&

@@ -18,8 +18,6 @@ class RecordFilter {
   void release_memory();
   /// No further input comes, so no record waits for any.
   void finish() { is_finished_ = true; }
-  /// A last pcap packet that ends in zeros no longer waits for a later byte.
-  void accept_partial_packet() { accepts_partial_packet_ = true; }
 
   /// Returns consecutive records of at most `max_bytes`, or one; none if it needs more input. They are valid until the
   /// next get_space. With `is_at_end`, the file has no further byte now.
@@ -75,7 +73,6 @@ class RecordFilter {
   /// has_wrong_block_length has found no block that ends at or before this offset.
   uint64_t searched_offset_ = 0;
   bool is_finished_ = false;
-  bool accepts_partial_packet_ = false;
   /// There is damage after returned_offset_; before it.
   bool has_skipped_ = false;
   bool has_passed_damage_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include "base/error.h"
@@ -16,8 +17,6 @@ constexpr size_t kMaxTrailerBytes = 9;
 constexpr size_t kMaxTrailerZeroCount = 3;
 /// Above a block of zstd.
 constexpr size_t kMaxFinalOutputBytes = 256U << 10;
-/// Within the data of the shortest IP packet with ports. They are equal if a capture repeats the old one's traffic.
-constexpr uint64_t kPrecedingBytes = 28;
 
 }  // namespace
 
@@ -32,34 +31,36 @@ CaptureFile::CaptureFile(const std::string& name, FileDescriptor descriptor, siz
           name_, [this](MutableByteView destination) { return read_raw(destination); }, true),
       max_block_bytes_(max_block_bytes) {}
 
-CaptureEnd CaptureFile::compute_end(uint64_t offset, uint64_t end_offset, const TimeRange& times) const {
-  const uint64_t data_offset = std::min(offset + CaptureScanner::kPacketTimeEnd, end_offset);
-  return {.key = fingerprint_.get_key(),
-          .first_time_ns = scanner_.get_first_time_ns(),
-          .packet_header = content_.compute_checksum(offset, data_offset),
-          .packet_data = content_.compute_checksum(data_offset, end_offset),
-          .preceding_data = content_.compute_checksum(offset - std::min(offset, kPrecedingBytes), offset),
-          .times = times};
+CaptureFile CaptureFile::create_record_reader() const {
+  return {path_, FileDescriptor(::fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0)), read_bytes_, 1};
 }
 
-std::optional<FileTail> CaptureFile::compute_tail() {
-  if (new_capture_end_) {
-    return old_tail_;
-  }
-  if (reader_.is_compressed() || fingerprint_.get_key() == 0) {
+std::optional<FileTail> CaptureFile::compute_tail(bool is_at_end) try {
+  if (fingerprint_.get_key() == 0) {
     return std::nullopt;
   }
-  const CaptureEnd end =
-      compute_end(filter_.get_last_packet_offset(), filter_.get_last_packet_end(), scanner_.get_time_range());
-  const FileTail tail{.file_bytes = size_limit_,
-                      .last_byte = content_.compute_checksum(written_end_ - 1, zero_end_),
-                      .last = end,
-                      .first = end,
+  if (reader_.is_compressed()) {
+    return FileTail{};
+  }
+  const uint64_t offset = filter_.get_last_packet_offset();
+  const uint64_t data_offset = std::min(offset + CaptureScanner::kPacketTimeEnd, filter_.get_last_packet_end());
+  const FileTail tail{.key = fingerprint_.get_key(),
+                      .first_times_ns = {scanner_.get_first_time_ns(), scanner_.get_second_time_ns()},
+                      .has_distinct_times = scanner_.get_time_range().min_ns < scanner_.get_time_range().max_ns,
+                      .packet_header = content_.compute_checksum(offset, data_offset),
+                      .packet_data = content_.compute_checksum(data_offset, filter_.get_last_packet_end()),
+                      .file_bytes = size_limit_,
+                      .last_byte = is_at_end ? content_.compute_checksum(written_end_ - 1, zero_end_) : RangeChecksum{},
                       .header_checksum = header_checksum_,
                       .checksum = fingerprint_.checksum,
-                      .link_type_checksum = scanner_.get_link_type_checksum()};
+                      .link_type_checksum = scanner_.get_link_type_checksum(),
+                      .step_offset = fingerprint_.get_step_offset(),
+                      .has_damage = has_skipped_damage()};
   // The check follows the reads, so the checksums cannot be of a later content.
   return check_overwritten() ? std::nullopt : std::optional(tail);
+} catch (const FileReadError&) {
+  // The caller must still record the packets that it has spooled. The next read reports the error.
+  return std::nullopt;
 }
 
 size_t CaptureFile::read_raw(MutableByteView destination) {
@@ -89,15 +90,14 @@ bool CaptureFile::is_preallocated() const {
   const bool is_payload = !reader_.is_compressed() && !filter_.ends_inside_record() &&
                           zero_end_ - written_end_ <= CaptureFramer::kMaxPlausibleBytes;
   // check_overwritten notices if fewer zeros are filled, provided that they were read.
-  return new_capture_end_ || filter_.ends_in_zeros() || has_unwritten_frame_ ||
+  return filter_.ends_in_zeros() || has_unwritten_frame_ ||
          (zero_end_ - written_end_ >= ContentReader::kWindowBytes && !is_payload) ||
          (zero_end_ > written_end_ && content_.get_offset() < zero_end_);
 }
 
 bool CaptureFile::may_end_in_payload() const {
-  return !new_capture_end_ && !reader_.is_compressed() && !filter_.ends_in_zeros() &&
-         content_.get_offset() == zero_end_ && zero_end_ == size_limit_ &&
-         zero_end_ - written_end_ <= CaptureFramer::kMaxPlausibleBytes;
+  return !reader_.is_compressed() && !filter_.ends_in_zeros() && content_.get_offset() == zero_end_ &&
+         zero_end_ == size_limit_ && zero_end_ - written_end_ <= CaptureFramer::kMaxPlausibleBytes;
 }
 
 bool CaptureFile::check_stale(uint64_t size) const {
@@ -112,9 +112,6 @@ bool CaptureFile::check_stale(uint64_t size) const {
 
 ByteView CaptureFile::peek_block(uint64_t size) {
   size_limit_ = size;
-  if (fingerprint_.offset >= new_capture_end_.value_or(UINT64_MAX)) {
-    return {};
-  }
   for (bool is_at_end = false; block_.empty();) {
     block_ = filter_.take_records(max_block_bytes_, is_at_end);
     follows_damage_ = filter_.follows_damage();
@@ -124,10 +121,7 @@ ByteView CaptureFile::peek_block(uint64_t size) {
     }
     is_at_end = block_.empty() && !read_input();
   }
-  const auto next_offset = std::ranges::upper_bound(ambiguous_offsets_, fingerprint_.offset);
-  const uint64_t end_offset =
-      next_offset != ambiguous_offsets_.end() ? *next_offset : new_capture_end_.value_or(UINT64_MAX);
-  return block_.first(std::min<uint64_t>(block_.size(), end_offset - fingerprint_.offset));
+  return block_;
 }
 
 bool CaptureFile::read_input() {
@@ -186,14 +180,19 @@ void CaptureFile::pass_bytes(size_t size, const Scan& scan) {
                         scanner_.get_first_packet_end());
     return fingerprint_.get_end();
   };
-  const CaptureScanner::PacketRange& ordered = scanner_.get_last_ordered_packet();
-  const bool has_ordered_packet = ordered.packet_count > fingerprint_.packet_count;
+  const uint64_t start_packet_count = fingerprint_.packet_count;
   if (fingerprint_.packet_count == 0 && scanner_.get_packet_count() > 0) {
     header_checksum_ = extend_fingerprint(scanner_.get_first_packet_offset(), 0).checksum;
   }
-  if (has_ordered_packet) {
-    fingerprint_.before_ordered_packet = extend_fingerprint(ordered.offset, ordered.packet_count - 1);
-    fingerprint_.after_ordered_packet = extend_fingerprint(ordered.end_offset, ordered.packet_count);
+  if (const auto& [earlier, later] = scanner_.get_largest_step(); later.packet_count > start_packet_count) {
+    fingerprint_.before_step_packet = earlier.packet_count > start_packet_count
+                                          ? extend_fingerprint(earlier.offset, earlier.packet_count - 1)
+                                          : fingerprint_.before_last_packet;
+    fingerprint_.after_step_packet = extend_fingerprint(later.offset, earlier.packet_count);
+  }
+  if (const CaptureScanner::PacketRange& last = scanner_.get_last_packet(); last.packet_count > start_packet_count) {
+    fingerprint_.before_last_packet = extend_fingerprint(last.offset, last.packet_count - 1);
+    fingerprint_.after_last_packet = extend_fingerprint(last.end_offset, last.packet_count);
   }
   extend_fingerprint(end_offset, scanner_.get_packet_count());
   follows_damage_ = false;
@@ -204,26 +203,25 @@ void CaptureFile::pass_bytes(size_t size) {
   pass_bytes(size, &CaptureScanner::scan);
 }
 
-bool CaptureFile::is_truncated() const {
-  if (new_capture_end_) {
-    return true;
+void CaptureFile::skip_records(uint64_t end_offset, uint64_t size) {
+  for (ByteView block; fingerprint_.offset < end_offset && !(block = peek_block(size)).empty();) {
+    pass_bytes(std::min<uint64_t>(block.size(), end_offset - fingerprint_.offset));
   }
+}
+
+bool CaptureFile::is_truncated() const {
   return decompression_error_.empty() && filter_.get_damage().empty() &&
          (filter_.ends_inside_record() || reader_.is_inside_frame() || has_unwritten_frame_ ||
           fingerprint_.offset == 0);
 }
 
 bool CaptureFile::has_unreadable_packet() const {
-  const bool has_only_zeros = filter_.ends_in_zeros() && !reader_.is_compressed() && !new_capture_end_;
+  const bool has_only_zeros = filter_.ends_in_zeros() && !reader_.is_compressed();
   return !scanner_.get_headers().empty() && !has_only_zeros &&
          (!decompression_error_.empty() || filter_.ends_in_damage() || is_truncated());
 }
 
 std::string CaptureFile::describe_damage() const {
-  if (new_capture_end_) {
-    return fmt::format("{}: truncated capture: the file has an older capture's packets after offset {}", name_,
-                       *new_capture_end_);
-  }
   if (!decompression_error_.empty()) {
     return decompression_error_;
   }

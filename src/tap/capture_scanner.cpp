@@ -24,8 +24,23 @@ size_t CaptureScanner::scan(ByteView chunk) {
   return end_offset - chunk_offset;
 }
 
+CaptureScanner::TimeSplit CaptureScanner::split_after_time(ByteView chunk, int64_t max_time_ns) const {
+  CaptureReader reader = reader_;
+  TimeSplit split{chunk.size()};
+  for (CaptureReader::Item item; reader.read_item(chunk, InputState::kPaused, item);) {
+    if (item.outcome == CaptureParser::Outcome::kPacket && item.packet.time_ns != CapturedPacket::kNoTime) {
+      if (item.packet.time_ns > max_time_ns) {
+        return {item.offset - std::min(item.offset, reader_.get_input_bytes()), item.packet.time_ns};
+      }
+      split.time_ns = std::max(split.time_ns, item.packet.time_ns);
+    }
+  }
+  return split;
+}
+
 void CaptureScanner::scan_record(const CaptureReader::Item& item) {
   if (item.outcome == CaptureParser::Outcome::kPacket) [[likely]] {
+    const int64_t previous_time_ns = time_ns_;
     time_ns_ = item.packet.time_ns == CapturedPacket::kNoTime ? time_ns_ : item.packet.time_ns;
     time_range_.extend({time_ns_, time_ns_});
     link_type_checksum_ = mix_bits(link_type_checksum_ + item.packet.link_type + 1);
@@ -34,10 +49,15 @@ void CaptureScanner::scan_record(const CaptureReader::Item& item) {
       first_packet_offset_ = item.offset;
       first_packet_end_ = item.get_end_offset();
     }
-    if (time_ns_ >= first_time_ns_ && item.bytes.size() >= CaptureFramer::kHeaderBytes &&
-        get_framer().is_plausible(item.bytes.data())) {
-      last_ordered_packet_ = {item.offset, item.get_end_offset(), packet_count_};
+    second_time_ns_ = packet_count_ == 2 ? time_ns_ : second_time_ns_;
+    const PacketRange packet{item.offset, item.get_end_offset(), packet_count_};
+    const auto [low_ns, high_ns] = std::minmax(previous_time_ns, time_ns_);
+    if (const uint64_t step_ns = static_cast<uint64_t>(high_ns) - low_ns;
+        step_ns > largest_step_ns_ && packet_count_ > 1) {
+      largest_step_ns_ = step_ns;
+      largest_step_ = {last_packet_, packet};
     }
+    last_packet_ = packet;
   } else if (item.record.kind != CaptureFramer::Kind::kPcapngBlock) {
     headers_.assign(item.bytes.begin(), item.bytes.end());
   } else if (reader_.get_framer().load<uint32_t>(item.bytes.data()) == kInterfaceBlock) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <string>
 
 #include "stages/reassembly/capture_reader.h"
@@ -17,11 +18,6 @@ struct TimeRange {
     min_ns = std::min(min_ns, other.min_ns);
     max_ns = std::max(max_ns, other.max_ns);
   }
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(min_ns, max_ns);
-  }
 };
 
 /// Follows the chunks of one capture file, as a ChunkCutter cuts them, to learn what the tap must know about it.
@@ -37,8 +33,16 @@ class CaptureScanner {
     uint64_t packet_count = 0;
   };
 
+  struct TimeSplit {
+    size_t byte_count = 0;
+    /// That of the packet after those bytes; if there is none, the highest within them.
+    int64_t time_ns = INT64_MIN;
+  };
+
   /// Returns the index in `chunk` at which its last whole record ends, or 0.
   size_t scan(ByteView chunk);
+  /// Looks ahead in the next chunk, which has whole records, for the first packet that is later than `max_time_ns`.
+  TimeSplit split_after_time(ByteView chunk, int64_t max_time_ns) const;
 
   /// After the last chunk: why the input is not an intact capture; empty if it is.
   std::string describe_damage() const;
@@ -50,9 +54,10 @@ class CaptureScanner {
   const Bytes& get_headers() const { return headers_; }
   /// What a stream needs to continue the capture here: the headers, and then its cumulative drop counters.
   Bytes encode_preamble() const;
-  /// Of the latest and of the first packet; 0 before the first.
+  /// Of the latest, the first and the second packet; 0 before each.
   int64_t get_time_ns() const { return time_ns_; }
   int64_t get_first_time_ns() const { return first_time_ns_; }
+  int64_t get_second_time_ns() const { return second_time_ns_; }
   const TimeRange& get_time_range() const { return time_range_; }
   uint64_t get_packet_count() const { return packet_count_; }
   /// Of the sequence of the packets' link types. A ledger stores it.
@@ -60,8 +65,9 @@ class CaptureScanner {
   /// The offsets at and after the first packet; 0 before it.
   uint64_t get_first_packet_offset() const { return first_packet_offset_; }
   uint64_t get_first_packet_end() const { return first_packet_end_; }
-  /// The last plausible packet that is not earlier than the first one.
-  const PacketRange& get_last_ordered_packet() const { return last_ordered_packet_; }
+  const PacketRange& get_last_packet() const { return last_packet_; }
+  /// The two packets with the largest step in time between them, forward or back; empty if all have one time.
+  const std::array<PacketRange, 2>& get_largest_step() const { return largest_step_; }
   /// Some bytes were not whole, valid records.
   bool has_damage() const { return !damage_.empty() || reader_.get_offset() < reader_.get_input_bytes(); }
 
@@ -72,12 +78,15 @@ class CaptureScanner {
   Bytes headers_;
   int64_t time_ns_ = 0;
   int64_t first_time_ns_ = 0;
+  int64_t second_time_ns_ = 0;
   TimeRange time_range_;
   uint64_t packet_count_ = 0;
   uint64_t link_type_checksum_ = 0;
   uint64_t first_packet_offset_ = 0;
   uint64_t first_packet_end_ = 0;
-  PacketRange last_ordered_packet_;
+  PacketRange last_packet_;
+  std::array<PacketRange, 2> largest_step_;
+  uint64_t largest_step_ns_ = 0;
   /// The first one.
   std::string damage_;
 };

@@ -1,6 +1,7 @@
 #include "tap/connection_router.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include <fmt/core.h>
@@ -15,11 +16,15 @@ using Clock = std::chrono::steady_clock;
 
 /// Further connections wait in the listener's backlog. It is also the limit of the streams.
 constexpr size_t kMaxConnectionCount = 256;
-/// The rest of a closed connection arrives at this rate or faster, with pauses of up to this time.
+/// The rest of a closed connection arrives at this rate or faster, with pauses of up to kMaxDrainPause, and within
+/// kMaxDrainTime.
 constexpr double kMinDrainBytesPerS = 16'000;
 constexpr Duration kMaxDrainPause = 5s;
+constexpr Duration kMaxDrainTime = 30s;
+/// With so many unread bytes, a connection may wait for the tap instead of its sender.
+constexpr uint64_t kMinBlockedBytes = 16U << 10;
 /// The consecutive captures of one source overlap by less.
-constexpr Duration kMaxCaptureOverlap = 1s;
+constexpr double kMaxCaptureOverlapS = 1;
 constexpr int kIdlePollIntervalMs = 100;
 constexpr int kWaitPollIntervalMs = 5;
 
@@ -117,8 +122,6 @@ bool ConnectionRouter::route_arrivals() {
         waiting_hosts.insert(connection.get_peer_host());
         if (has_backlog_space && connection.extend_backlog(spool.get_directory())) {
           has_progress = true;
-          arrival->first_packet_time =
-              arrival->first_packet_time ? arrival->first_packet_time : connection.find_first_packet_time();
         }
       }
     } else if (content == SenderConnection::Content::kNone) {
@@ -138,18 +141,20 @@ bool ConnectionRouter::route_arrivals() {
 
 bool ConnectionRouter::route_connection(Arrival& arrival) {
   const std::string& peer_host = arrival.connection->get_peer_host();
-  Stream* stream = &*std::ranges::max_element(streams_, {}, [&](const Stream& candidate) {
-    return candidate.peer_host == peer_host && !candidate.has_failed ? candidate.connection_number : 0;
-  });
-  const std::shared_ptr<SenderConnection> previous = stream->connection.lock();
-  if (stream->peer_host != peer_host || stream->has_failed) {
+  if (!arrival.first_packet_time) {
+    arrival.first_packet_time = arrival.connection->find_first_packet_time();
+  }
+  Stream* stream = find_continued_stream(arrival);
+  if (stream == nullptr) {
     stream = find_free_stream(peer_host);
-  } else if (is_open(previous)) {
+  } else if (const std::shared_ptr<SenderConnection> previous = stream->connection.lock(); is_open(previous)) {
     stream = may_be_draining(arrival, *stream, *previous) ? nullptr : find_free_stream(peer_host);
   }
   if (stream == nullptr) {
     return false;
   }
+  stream->packet_time = arrival.connection->packet_time;
+  *stream->packet_time = arrival.first_packet_time.value_or(Duration());
   stream->has_failed = !stream->queue->push_connection(arrival.connection);
   if (std::exchange(stream->peer_host, peer_host) != peer_host && stream != &streams_.front()) {
     const auto index = std::ranges::find(streams_, stream->queue, &Stream::queue) - streams_.begin();
@@ -161,20 +166,40 @@ bool ConnectionRouter::route_connection(Arrival& arrival) {
   return !stream->has_failed;
 }
 
+ConnectionRouter::Stream* ConnectionRouter::find_continued_stream(const Arrival& arrival) {
+  const auto get_rank = [&arrival](const Stream& stream) {
+    const std::optional<Duration>& time = arrival.first_packet_time;
+    return std::pair(time ? -std::abs(to_seconds(*time) - to_seconds(*stream.packet_time)) : 0,
+                     stream.connection_number);
+  };
+  Stream* best = nullptr;
+  for (Stream& stream : streams_) {
+    if (stream.peer_host == arrival.connection->get_peer_host() && !stream.has_failed &&
+        (best == nullptr || get_rank(stream) > get_rank(*best))) {
+      best = &stream;
+    }
+  }
+  return best;
+}
+
 bool ConnectionRouter::may_be_draining(Arrival& arrival, const Stream& stream, const SenderConnection& previous) {
   const TimePoint now = Clock::now();
   const SenderConnection::TransferState state = previous.get_transfer_state();
   if (std::exchange(arrival.awaited_number, stream.connection_number) != stream.connection_number) {
     arrival.start_bytes = arrival.checked_bytes = state.received_bytes;
     arrival.deadline = std::max(arrival.accept_time, now - state.idle_time) + kMaxDrainPause;
+    arrival.max_deadline = now + kMaxDrainTime;
+  }
+  if (state.unread_bytes >= kMinBlockedBytes) {
+    arrival.deadline = now + kMaxDrainPause;
+    arrival.max_deadline = now + kMaxDrainTime;
   }
   const uint64_t new_bytes = state.received_bytes - std::exchange(arrival.checked_bytes, state.received_bytes);
-  // Unread bytes wait for the tap, and not for the sender.
-  arrival.deadline = state.has_unread_bytes ? now + kMaxDrainPause
-                                            : std::min(now + kMaxDrainPause,
-                                                       arrival.deadline + from_seconds(new_bytes / kMinDrainBytesPerS));
+  arrival.deadline = std::min(
+      {arrival.deadline + from_seconds(new_bytes / kMinDrainBytesPerS), now + kMaxDrainPause, arrival.max_deadline});
   const bool has_overlap =
-      arrival.first_packet_time && previous.packet_time.load() > *arrival.first_packet_time + kMaxCaptureOverlap;
+      arrival.first_packet_time &&
+      to_seconds(*stream.packet_time) > to_seconds(*arrival.first_packet_time) + kMaxCaptureOverlapS;
   return state.is_closed || (now < arrival.deadline && !has_overlap &&
                              state.received_bytes - arrival.start_bytes <= kMaxKernelBufferBytes);
 }

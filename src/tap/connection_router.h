@@ -14,7 +14,8 @@ namespace eagerpipe {
 ///
 /// The connections of one address continue each other's stream in the order of their acceptance. A sender's close
 /// returns before its bytes have arrived, so a connection waits for the end of the previous one, and its bytes go to a
-/// backlog file meanwhile. If the previous one proves to be concurrent, it is another source, and takes another stream.
+/// backlog file meanwhile. If the previous one proves to be concurrent, the two are different sources, and the later
+/// takes another stream.
 class ConnectionRouter {
  public:
   /// `first_queue` is that of the stream of `context`. Messages call the listener `name`.
@@ -30,6 +31,7 @@ class ConnectionRouter {
     /// Of its latest connection; the host is empty before the first.
     std::string peer_host{};
     std::weak_ptr<SenderConnection> connection{};
+    std::shared_ptr<std::atomic<Duration>> packet_time{};
     uint64_t connection_number = 0;
     bool has_failed = false;
   };
@@ -44,8 +46,9 @@ class ConnectionRouter {
     uint64_t awaited_number = 0;
     uint64_t start_bytes = 0;
     uint64_t checked_bytes = 0;
-    /// The wait ends then, unless the awaited connection delivers further bytes.
+    /// The wait ends then, unless the awaited connection delivers further bytes, which extend it up to the maximum.
     TimePoint deadline{};
+    TimePoint max_deadline{};
   };
 
   void accept_connections(size_t max_count);
@@ -53,6 +56,8 @@ class ConnectionRouter {
   bool route_arrivals();
   /// Returns false if the connection must wait.
   bool route_connection(Arrival& arrival);
+  /// Of the streams of the connection's address, the one whose packet time is nearest to its own; null if none.
+  Stream* find_continued_stream(const Arrival& arrival);
   /// Whether the open connection of `stream` may be closed by its sender, with its last bytes yet to arrive.
   static bool may_be_draining(Arrival& arrival, const Stream& stream, const SenderConnection& previous);
   /// Null if every stream has an open connection.

@@ -31,7 +31,7 @@ size_t ContentReader::read_at(uint64_t offset, MutableByteView destination) cons
 
 size_t ContentReader::read_bytes(MutableByteView destination, bool is_size_known) {
   const ByteView bytes = destination.first(read_at(offset_, destination));
-  append_bytes(head_, bytes.first(std::min(bytes.size(), max_head_bytes_ - head_.size())));
+  append_bytes(head_, bytes.first(std::min(bytes.size(), kWindowBytes - head_.size())));
   is_overwritten_ |= is_size_known && bytes.size() < destination.size();
   // The check follows the read, so the bytes cannot be of a later content.
   if (check_overwritten()) {
@@ -48,7 +48,7 @@ void ContentReader::advance(ByteView bytes) {
 }
 
 void ContentReader::skip_zeros(size_t size) {
-  head_.resize(std::min(head_.size() + size, max_head_bytes_));
+  head_.resize(std::min(head_.size() + size, kWindowBytes));
   advance(Bytes(size));
 }
 

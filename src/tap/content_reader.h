@@ -40,8 +40,6 @@ class ContentReader {
   /// Reads `descriptor`, which must outlive it, from its start. Messages call the file `name`.
   ContentReader(std::string name, const FileDescriptor& descriptor) : name_(std::move(name)), descriptor_(descriptor) {}
 
-  /// Before the first read. The comparison of the first bytes ends at `end_offset`, because a writer continues there.
-  void limit_head(uint64_t end_offset) { max_head_bytes_ = std::min<uint64_t>(end_offset, kWindowBytes); }
   /// Fills `destination` unless the file ends first, and returns the number of bytes; 0 once the file is overwritten.
   /// With `is_size_known`, the file had these bytes, so an earlier end is a truncation.
   size_t read_bytes(MutableByteView destination, bool is_size_known);
@@ -72,7 +70,6 @@ class ContentReader {
   /// The first and the last bytes that were read. A file that was rewritten differs in them.
   Bytes head_;
   Bytes tail_;
-  size_t max_head_bytes_ = kWindowBytes;
   bool is_overwritten_ = false;
 };
 

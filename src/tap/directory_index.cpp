@@ -19,6 +19,8 @@ constexpr size_t kPeekBytes = 4096;
 /// Files stay open so that following them reads nothing twice.
 constexpr size_t kMaxOpenFileCount = 64;
 constexpr Duration kReadRetryDelay = 2s;
+/// A writer's close does not change the status of its file.
+constexpr Duration kOverwriteCheckInterval = 500ms;
 /// A file beside a newer one of its series may still be a second writer's, unless it is this old.
 constexpr Duration kAbandonedFileAge = 1h;
 
@@ -56,14 +58,14 @@ DirectoryIndex::DirectoryIndex(const fs::path& directory, bool is_followed, File
     ledger_.set_input_directory(fs::canonical(directory));
   }
   for (const auto& [id, record] : ledger_.get_records()) {
-    // Version 0.2.0 recorded a read error as damage.
-    if (record.state == State::kPresent && record.damage.starts_with("cannot read")) {
-      ledger_.update_record(id, [](FileRecord& unread) { unread.is_sent = false; });
-    }
     if (record.state == State::kGone) {
       gone_listings_by_id_[id] = 0;
     } else if (record.state == State::kPresent && is_same_directory) {
-      files_[record.file_id] = {.record_id = id, .series_id = compute_series_id(record.name), .status = record.status};
+      // The first listing identifies each unsent file again, for the time of its first packet.
+      files_[record.file_id] = {.record_id = id,
+                                .series_id = compute_series_id(record.name),
+                                .status = record.status,
+                                .is_status_reliable = record.is_sent};
     } else if (record.state == State::kPresent) {
       ledger_.update_record(id, [](FileRecord& other) { other.state = State::kSettled; });
     }
@@ -233,8 +235,12 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
   const uint64_t record_id = file.record_id;
   const bool has_shrunk = entry.status.size < file.status.size;
   const bool has_grown = entry.status.size > record.status.size;
-  file.needs_comparison |=
+  const bool is_modified_in_place =
       entry.status.size == file.status.size && entry.status.modification_time_ns != file.status.modification_time_ns;
+  file.needs_comparison |= is_modified_in_place;
+  if (file.retry_time && record.tail.is_being_overwritten && file.status != entry.status) {
+    file.retry_time = Clock::now();
+  }
   file.status = entry.status;
   file.is_status_reliable = entry.is_status_reliable;
   file.series_id = compute_series_id(entry.name);
@@ -248,11 +254,12 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
         reader->reset();
       }
     }
-    if (has_shrunk || (file.sender && file.sender->check_overwritten()) ||
+    // The truncation that ends an overwrite removes only old bytes.
+    if ((has_shrunk && !record.tail.is_being_overwritten) || (file.sender && file.sender->check_overwritten()) ||
         (file.counter && file.counter->check_overwritten())) {
       replace_record(file);
     }
-    if ((file.sender == nullptr || get_record(file).seen.get_key() == 0) && was_readable) {
+    if ((file.sender == nullptr || get_record(file).seen.get_key() == 0 || is_modified_in_place) && was_readable) {
       identify_content(file);
     }
   } catch (const FileReadError& error) {
@@ -331,46 +338,99 @@ FileDescriptor DirectoryIndex::open_descriptor(const File& file) const {
   return FileDescriptor(::open((directory_ / get_record(file).name).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
 }
 
-std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_bytes) {
+bool DirectoryIndex::is_present(uint64_t record_id) const {
+  const auto entry = ledger_.get_records().find(record_id);
+  return entry != ledger_.get_records().end() && entry->second.state == State::kPresent;
+}
+
+std::unique_ptr<CaptureFile> DirectoryIndex::open_reader(const File& file, size_t read_bytes) const {
   const FileRecord& record = get_record(file);
   const fs::path path = directory_ / record.name;
   FileDescriptor descriptor = open_descriptor(file);
   if (!descriptor.is_valid() && errno != ENOENT) {
     throw FileReadError(fmt::format("cannot read {:?}: {}", path.string(), std::strerror(errno)));
   }
-  if (has_file_id(descriptor, directory_, record.file_id)) {
-    auto reader = std::make_unique<CaptureFile>(path, std::move(descriptor), read_bytes, writer_.get_chunk_bytes());
-    FileTail tail = record.tail;
-    // Captures that were concatenated out of order end in earlier packets too, but do not change before those.
-    if (const Fingerprint* const sent = find_sent_capture(file);
-        sent != nullptr && sent->count_earlier_packets() > 0 &&
-        reader->is_continued_in_place(tail, *sent, file.status.size)) {
-      tail.split_capture();
-    }
-    reader->exclude_old_capture(tail, file.status.size);
-    return reader;
-  }
-  is_listing_stale_ = true;
-  file.is_pending = false;
-  return nullptr;
+  return has_file_id(descriptor, directory_, record.file_id)
+             ? std::make_unique<CaptureFile>(path, std::move(descriptor), read_bytes, writer_.get_chunk_bytes())
+             : nullptr;
 }
 
-const Fingerprint* DirectoryIndex::find_sent_capture(const File& file) const {
+std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_bytes) {
+  std::unique_ptr<CaptureFile> reader = open_reader(file, read_bytes);
+  if (reader == nullptr) {
+    is_listing_stale_ = true;
+    file.is_pending = false;
+    return nullptr;
+  }
+  if (get_record(file).tail.key != 0) {
+    // The reader itself notices an overwrite that starts after its first read.
+    reader->peek_block(file.status.size);
+  }
+  const OverwriteCheck check = check_overwrite(*reader, get_record(file).tail);
+  if (check.state == OverwriteCheck::State::kInProgress) {
+    wait_for_overwrite(file);
+  }
+  if (get_record(file).tail.is_being_overwritten) {
+    count_withheld_capture(file, check.key);
+    if (check.state == OverwriteCheck::State::kInProgress) {
+      return nullptr;
+    }
+    file.retry_time.reset();
+  }
+  if (check.equal_packets && is_tail_sent(file)) {
+    ledger_.add_record({.state = State::kSettled, .seen = *check.equal_packets, .sent = *check.equal_packets});
+  } else if (check.state == OverwriteCheck::State::kEdited) {
+    Reporter::print_notice(fmt::format("{:?} has changed in place, so its unchanged packets may be sent again",
+                                       (directory_ / get_record(file).name).string()));
+    if (get_record(file).seen.get_key() != 0) {
+      replace_record(file);
+    }
+  }
+  return reader;
+}
+
+bool DirectoryIndex::is_tail_sent(const File& file) const {
   const FileTail& tail = get_record(file).tail;
-  for (const FileRecord* record : ledger_.find_records(tail.last.key)) {
-    if (tail.checksum != 0 && record->sent.checksum == tail.checksum) {
-      return &record->sent;
-    }
-  }
-  return nullptr;
+  return std::ranges::any_of(ledger_.find_records(tail.key),
+                             [&tail](const FileRecord* record) { return record->sent.checksum == tail.checksum; });
 }
 
-void DirectoryIndex::record_content(File& file, const CaptureFile& reader) {
+void DirectoryIndex::wait_for_overwrite(File& file) {
+  if (get_record(file).seen.get_key() != 0) {
+    // The writer has not reached the old end, so the old capture has grown since it was read.
+    ledger_.update_record(file.record_id,
+                          [&](FileRecord& old) { old.is_seen &= file.status.size <= old.tail.file_bytes; });
+    replace_record(file);
+  }
+  ledger_.update_record(file.record_id, [](FileRecord& record) {
+    record.is_seen = false;
+    record.tail.is_being_overwritten = true;
+  });
+  if (!std::exchange(file.retry_time, Clock::now() + kOverwriteCheckInterval)) {
+    Reporter::print_notice(
+        fmt::format("waiting: {:?} is being overwritten in place; it is sent once its writer has replaced or truncated "
+                    "all old packets, and closed it",
+                    (directory_ / get_record(file).name).string()));
+  }
+  file.is_pending = false;
+  file.is_finished = true;
+}
+
+void DirectoryIndex::count_withheld_capture(const File& file, uint64_t key) {
+  const uint64_t withheld_key = get_record(file).tail.successor_key;
+  if (key == 0 || key == withheld_key) {
+    return;
+  }
+  if (withheld_key != 0) {
+    writer_.add_dropped_packets(1);
+    reporter_.report_failure({ExitCode::kFailure, describe_loss(get_record(file), false, 1)});
+  }
+  ledger_.update_record(file.record_id, [key](FileRecord& record) { record.tail.successor_key = key; });
+}
+
+void DirectoryIndex::record_content(File& file, CaptureFile& reader) {
   const Fingerprint& content = reader.get_fingerprint();
-  // A capture whose packets were all excluded has no fingerprint to contradict.
-  if (const FileRecord& record = get_record(file);
-      have_different_content(record.seen, content) || (record.seen.get_key() == 0 && record.has_unreadable_packet &&
-                                                       reader.contradicts_excluded_capture(record.tail))) {
+  if (have_different_content(get_record(file).seen, content)) {
     // `reader` has the new content, and stays valid.
     std::unique_ptr<CaptureFile> counter = file.counter.get() == &reader ? std::move(file.counter) : nullptr;
     std::unique_ptr<CaptureFile> sender = file.sender.get() == &reader ? std::move(file.sender) : nullptr;
@@ -378,8 +438,13 @@ void DirectoryIndex::record_content(File& file, const CaptureFile& reader) {
     file.counter = std::move(counter);
     file.sender = std::move(sender);
   }
+  if (content.get_key() != 0) {
+    file.first_time_ns = reader.get_scanner().get_first_time_ns();
+  }
   if (content.offset > get_record(file).seen.offset) {
+    const std::optional<FileTail> tail = reader.compute_tail(false);
     ledger_.update_record(file.record_id, [&](FileRecord& record) {
+      record.tail = tail.value_or(record.tail);
       record.seen = content;
       record.is_seen = false;
       record.has_unreadable_packet = false;
@@ -396,8 +461,10 @@ bool DirectoryIndex::record_end(File& file, CaptureFile& reader) {
     is_listing_stale_ = true;
     return false;
   }
-  spool_unread_packets(file, reader);
-  const std::optional<FileTail> tail = reader.compute_tail();
+  std::optional<FileTail> tail = reader.compute_tail(true);
+  if (tail) {
+    tail->modification_time_ns = file.status.modification_time_ns;
+  }
   ledger_.update_record(file.record_id, [&](FileRecord& record) {
     record.is_seen = true;
     record.tail = tail.value_or(record.tail);
@@ -408,39 +475,10 @@ bool DirectoryIndex::record_end(File& file, CaptureFile& reader) {
   return true;
 }
 
-void DirectoryIndex::spool_unread_packets(const File& file, CaptureFile& reader) {
-  const FileRecord& record = get_record(file);
-  const auto write_block = [this](CaptureScanner& scanner, ByteView bytes) {
-    while (!writer_.has_space()) {
-      writer_.wait_for_release();
-    }
-    return writer_.write_records(scanner, bytes);
-  };
-  const auto result = reader.pass_unread_packets(record.tail, write_block, [&](const CaptureEnd& end) {
-    ledger_.update_record(file.record_id, [&](FileRecord& changed) {
-      // A single capture has one end. The writer may overwrite the previous one before a restart.
-      changed.tail.last = changed.tail.has_two_captures() ? changed.tail.last : end;
-      changed.tail.first = end;
-    });
-  });
-  if (result == CaptureFile::UnreadPackets::kIncomplete) {
-    writer_.add_dropped_packets(1);
-    reporter_.report_failure({ExitCode::kFailure, describe_loss(record, false, 1)});
-  } else if (result == CaptureFile::UnreadPackets::kComplete) {
-    for (const auto& [id, listing_number] : gone_listings_by_id_) {
-      if (const FileRecord& gone = ledger_.get_record(id);
-          gone.file_id == record.file_id && gone.tail.first.key == record.tail.first.key) {
-        ledger_.update_record(id, [](FileRecord& completed) { completed.has_unreadable_packet = false; });
-      }
-    }
-  }
-}
-
 void DirectoryIndex::replace_record(File& file) {
   const FileRecord& record = get_record(file);
-  FileRecord next_record{.name = record.name, .file_id = record.file_id, .is_seen = true, .tail = record.tail};
-  next_record.tail.has_ambiguous_packets = false;
-  const uint64_t record_id = ledger_.add_record(std::move(next_record));
+  const uint64_t record_id =
+      ledger_.add_record({.name = record.name, .file_id = record.file_id, .is_seen = true, .tail = record.tail});
   retire_record(std::exchange(file.record_id, record_id));
   // With the old content's listed size, the new record would appear to have lost bytes.
   if (const FileDescriptor descriptor = open_descriptor(file); has_file_id(descriptor, directory_, record.file_id)) {
@@ -452,14 +490,12 @@ void DirectoryIndex::replace_record(File& file) {
   }
   file.sender.reset();
   file.counter.reset();
+  file.first_time_ns.reset();
   file.is_damage_reported = false;
 }
 
 void DirectoryIndex::retire_record(uint64_t record_id) {
-  ledger_.update_record(record_id, [](FileRecord& record) {
-    record.state = State::kGone;
-    record.is_seen &= !record.tail.has_ambiguous_packets;
-  });
+  ledger_.update_record(record_id, [](FileRecord& record) { record.state = State::kGone; });
   gone_listings_by_id_[record_id] = listing_number_;
   // A copy that was incomplete at its turn may now be the only file with the rest.
   for (const FileRecord* other : ledger_.find_records(ledger_.get_record(record_id).seen.get_key())) {
@@ -500,7 +536,7 @@ void DirectoryIndex::settle_records() {
   for (auto entry = gone_listings_by_id_.begin(); entry != gone_listings_by_id_.end();) {
     const auto [id, listing_number] = *entry;
     const FileRecord& record = ledger_.get_record(id);
-    bool has_pending_copy = (!record.is_sent && has_unreadable_successor(record)) || may_be_completed(record);
+    bool has_pending_copy = !record.is_sent && has_unreadable_successor(record);
     bool is_seen = record.is_seen;
     bool may_have_grown = record.may_have_grown;
     for (const FileRecord* other : ledger_.find_records(record.seen.get_key())) {
@@ -516,8 +552,7 @@ void DirectoryIndex::settle_records() {
       ++entry;
       continue;
     }
-    const bool has_successor =
-        has_named_successor(record) || has_truncated_successor(record) || has_same_partial_packet(record);
+    const bool has_successor = has_named_successor(record) || has_same_partial_packet(record);
     const uint64_t lost_count = has_successor ? 0 : count_lost_packets(id, is_seen ? 0 : 1);
     const std::string loss = describe_loss(record, is_seen, lost_count);
     if (lost_count > 0) {
@@ -549,16 +584,11 @@ std::string DirectoryIndex::describe_loss(const FileRecord& record, bool is_exac
 bool DirectoryIndex::has_unreadable_successor(const FileRecord& record) const {
   return std::ranges::any_of(files_, [&](const auto& entry) {
     const File& file = entry.second;
-    return file.retry_time && !get_record(file).is_sent && get_record(file).seen.get_key() == 0 &&
+    return file.retry_time && !get_record(file).tail.is_being_overwritten && !get_record(file).is_sent &&
+           get_record(file).seen.get_key() == 0 &&
            file.status.modification_time_ns >= record.status.modification_time_ns &&
            remove_digits(get_record(file).name).starts_with(remove_digits(record.name));
   });
-}
-
-bool DirectoryIndex::may_be_completed(const FileRecord& record) const {
-  const auto entry = files_.find(record.file_id);
-  return record.has_unreadable_packet && record.tail.first.key != 0 && entry != files_.end() &&
-         !get_record(entry->second).is_seen && get_record(entry->second).tail.first.key == record.tail.first.key;
 }
 
 bool DirectoryIndex::has_named_successor(const FileRecord& record) const {
@@ -570,11 +600,6 @@ bool DirectoryIndex::has_named_successor(const FileRecord& record) const {
            return name == record.name ? entry.first != record.file_id
                                       : is_renumbered || name.starts_with(record.name + '.');
          });
-}
-
-bool DirectoryIndex::has_truncated_successor(const FileRecord& record) const {
-  return record.seen.get_key() == 0 && record.tail.has_two_captures() &&
-         std::ranges::count(ledger_.find_records(record.tail.first.key), State::kPresent, &FileRecord::state) > 0;
 }
 
 bool DirectoryIndex::has_same_partial_packet(const FileRecord& record) const {
@@ -628,6 +653,12 @@ void DirectoryIndex::finish() {
   }
   for (auto& [file_id, file] : files_) {
     const FileRecord& record = get_record(file);
+    if (record.tail.is_being_overwritten && !record.is_seen) {
+      reporter_.report_failure(
+          {ExitCode::kFailure,
+           fmt::format("{:?} is not sent, because its overwrite has not finished; the next run tries again",
+                       (directory_ / record.name).string())});
+    }
     if (record.is_seen && record.sent.offset <= record.seen.offset &&
         record.sent.packet_count == record.seen.packet_count && !record.damage.empty()) {
       report_damage(file, !get_position(file).is_before(newest_files_by_series[file.series_id]) ||

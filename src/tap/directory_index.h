@@ -8,6 +8,7 @@
 
 #include "tap/capture_file.h"
 #include "tap/file_ledger.h"
+#include "tap/overwrite_check.h"
 #include "tap/reporter.h"
 
 namespace eagerpipe {
@@ -31,11 +32,13 @@ class DirectoryIndex {
     /// It is no longer listed, but still open.
     bool is_unlinked = false;
     bool is_damage_reported = false;
+    /// Of its first packet, if this process has read that.
+    std::optional<int64_t> first_time_ns;
     /// It was modified without growing since `sender` was opened, so what that has passed must be compared again.
     bool needs_comparison = false;
     /// It was read to its end, or has failed, since close_input.
     bool is_finished = false;
-    /// Set after a read error: it is not pending before this time.
+    /// Set after a read error, and during an overwrite: it is not pending before this time.
     std::optional<TimePoint> retry_time;
     uint64_t listing_number = 0;
     /// Positioned at the end of the record's `sent`, and of its `seen`.
@@ -65,12 +68,15 @@ class DirectoryIndex {
   const FileRecord& get_record(const File& file) const { return ledger_.get_record(file.record_id); }
   FileCursor get_position(const File& file) const { return {file.status.modification_time_ns, get_record(file).name}; }
 
-  /// Opens the file at its start. Returns null, and ends is_pending, if it is gone. Throws FileReadError.
+  bool is_present(uint64_t record_id) const;
+
+  /// Opens the file at its start. Returns null if it is gone. Throws FileReadError.
+  std::unique_ptr<CaptureFile> open_reader(const File& file, size_t read_bytes) const;
+  /// As open_reader, but it gives a file that was changed in place a new record. It returns null, and ends is_pending,
+  /// if the file is gone or is being overwritten.
   std::unique_ptr<CaptureFile> open_file(File& file, size_t read_bytes);
-  /// What was spooled of the single capture that the file's tail describes; null unless that is all of it.
-  const Fingerprint* find_sent_capture(const File& file) const;
   /// Records what `reader` has passed. If the record has other content, that is gone, and the file gets a new record.
-  void record_content(File& file, const CaptureFile& reader);
+  void record_content(File& file, CaptureFile& reader);
   /// Records that `reader` has passed all that the listing found. Returns false if the file was overwritten instead.
   bool record_end(File& file, CaptureFile& reader);
   /// Gives the file a new record, and closes its readers. Ends is_pending if the file is shorter than it was listed.
@@ -117,20 +123,19 @@ class DirectoryIndex {
   SeriesMap find_newest_records() const;
   /// Marks the records of writers whose packets may have come and gone between two listings.
   void detect_overtaken_series(const SeriesMap& series_by_id);
-  /// Spools what the file's previous capture got after it was last read, as far as the new one has left it.
-  void spool_unread_packets(const File& file, CaptureFile& reader);
+  /// Whether the file's tail describes a capture that was spooled up to there.
+  bool is_tail_sent(const File& file) const;
+  void wait_for_overwrite(File& file);
+  /// Counts the capture for which the tap was waiting, if the file now starts with another, whose key is given.
+  void count_withheld_capture(const File& file, uint64_t key);
   void retire_record(uint64_t record_id);
   /// Counts the unsent packets of the gone records that no present file can have.
   void settle_records();
   std::string describe_loss(const FileRecord& record, bool is_exact, uint64_t packet_count) const;
   /// A read error hides whether some file is a copy of `record`'s.
   bool has_unreadable_successor(const FileRecord& record) const;
-  /// spool_unread_packets may still find the incomplete last packet of `record`.
-  bool may_be_completed(const FileRecord& record) const;
   /// Without a whole packet, only a name can tell that `record`'s file was compressed or replaced by a copy.
   bool has_named_successor(const FileRecord& record) const;
-  /// `record` has no packet because an old capture followed its first, and a file now starts with that packet.
-  bool has_truncated_successor(const FileRecord& record) const;
   /// `record`'s file still has the same whole records and a partial packet, which its present record sends or counts.
   bool has_same_partial_packet(const FileRecord& record) const;
   /// Counts the record's packets that no compatible record has sent or counted, and `unseen_count` more.

@@ -4,7 +4,8 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
-#include "tap/directory_index.h"
+#include "migration/tap/directory_cursor.h"
+#include "tap/file_merger.h"
 #include "tap/live_input.h"
 
 namespace eagerpipe {
@@ -33,7 +34,8 @@ class DirectoryReader {
         context_(context),
         writer_(context.writer),
         ledger_(*context.ledger),
-        index_(directory, is_followed, ledger_, writer_, context.reporter) {}
+        index_(directory, is_followed, ledger_, writer_, context.reporter),
+        merger_(index_, writer_.get_read_bytes()) {}
 
   void run() {
     refresh();
@@ -41,8 +43,8 @@ class DirectoryReader {
     if (is_followed_ || ledger_.get_released_cursor()) {
       refresh();
     }
-    migrate_cursor();
-    report_withheld_files();
+    migrate_directory_cursor(directory_, is_followed_, queue_, index_, context_);
+    report_withheld_files(directory_, context_);
     while (is_followed_ && !context_.is_stopping) {
       if (Clock::now() >= next_listing_time_) {
         refresh();
@@ -68,8 +70,7 @@ class DirectoryReader {
 
   /// Sends the files that are present now, and returns how many of them are left.
   size_t send_remaining_files() {
-    queue_ = index_.close_input();
-    next_index_ = next_counted_index_ = 0;
+    set_queue(index_.close_input());
     const auto is_interrupted = [this] { return !is_followed_ && context_.is_stopping; };
     for (uint64_t pass = 0; pass < kMaxStaleListingCount; ++pass) {
       while (!is_interrupted() && run_step()) {
@@ -80,25 +81,6 @@ class DirectoryReader {
       }
     }
     return index_.count_unsent_files();
-  }
-
-  void report_withheld_files() {
-    for (const auto& [id, record] : ledger_.get_records()) {
-      if (record.state == FileRecord::State::kPresent && is_withheld(record)) {
-        context_.reporter.report_failure(
-            {ExitCode::kFailure,
-             fmt::format("{:?} is not sent: it is older than the last file that version 0.1.0 sent, but has arrived or "
-                         "changed since; touch it to send it, or remove it if it was sent",
-                         (directory_ / record.name).string())});
-      }
-    }
-  }
-
-  bool is_withheld(const FileRecord& record) const {
-    return std::ranges::any_of(ledger_.find_records(record.seen.get_key()), [&](const FileRecord* other) {
-      return other->counted_packet_count == FileRecord::kWithheld &&
-             other->status.modification_time_ns == record.status.modification_time_ns;
-    });
   }
 
   /// Names the files that were not sent because a longer one with their checkpoints was.
@@ -118,12 +100,17 @@ class DirectoryReader {
     }
   }
 
+  void set_queue(std::vector<uint64_t> file_ids) {
+    queue_ = std::move(file_ids);
+    next_index_ = next_counted_index_ = 0;
+    merger_.set_files(queue_);
+  }
+
   void refresh() {
     const TimePoint start_time = Clock::now();
     stale_listing_count_ = index_.is_listing_stale() && start_time < next_listing_time_ ? stale_listing_count_ + 1 : 0;
     const std::optional<std::vector<ListedFile>> listing = list_directory();
-    queue_ = listing ? index_.apply_listing(*listing) : std::vector<uint64_t>();
-    next_index_ = next_counted_index_ = 0;
+    set_queue(listing ? index_.apply_listing(*listing) : std::vector<uint64_t>());
     const TimePoint now = Clock::now();
     next_listing_time_ = now + std::clamp<Duration>((now - start_time) * kListingIntervalFactor, kMinListingInterval,
                                                     kMaxListingInterval);
@@ -146,65 +133,6 @@ class DirectoryReader {
     }
   }
 
-  /// Records the files before the cursor of version 0.1.0 as sent.
-  void migrate_cursor() {
-    const std::optional<FileCursor> cursor = ledger_.get_released_cursor();
-    if (!cursor) {
-      return;
-    }
-    const auto get_position = [this](uint64_t file_id) { return index_.get_position(*index_.find_file(file_id)); };
-    std::ranges::sort(queue_, &FileCursor::is_before, get_position);
-    const int64_t cursor_time_ns = ledger_.load_released_time_ns();
-    // A compression keeps the modification time, and sets the change time. Any other suffix may be an unsent file's.
-    const auto is_compressed_cursor_file = [&](uint64_t file_id) {
-      const FileCursor position = get_position(file_id);
-      return position.modification_time_ns == cursor->modification_time_ns &&
-             (position.name == cursor->name + ".gz" || position.name == cursor->name + ".zst") &&
-             index_.find_file(file_id)->status.change_time_ns > cursor_time_ns;
-    };
-    auto [first, last] = std::ranges::equal_range(queue_, *cursor, &FileCursor::is_before, get_position);
-    if (const auto compressed = std::find_if(first, queue_.end(), is_compressed_cursor_file);
-        first == last && compressed != queue_.end()) {
-      std::rotate(first, compressed, compressed + 1);
-      ++last;
-    }
-    // Without --follow that version ignored the cursor, so it may be of another directory with the same name.
-    if (!is_followed_ && first == last) {
-      // A sent file is queued too while its status is unverified.
-      const auto is_unsent = [this](uint64_t file_id) {
-        const FileRecord& record = index_.get_record(*index_.find_file(file_id));
-        return record.status.size > 0 && record.sent.offset == 0;
-      };
-      if (std::any_of(queue_.begin(), first, is_unsent)) {
-        Reporter::print_notice(
-            fmt::format("{:?}, where version 0.1.0 stopped, is gone or modified, so the older files count as unsent; "
-                        "any that it has sent may be repeated",
-                        (directory_ / cursor->name).string()));
-      }
-      return;
-    }
-    const auto directory_time = std::chrono::file_clock::to_sys(fs::last_write_time(directory_));
-    const bool has_new_entries = directory_time.time_since_epoch() > Duration(cursor_time_ns);
-    for (auto file_id = queue_.begin(); file_id != last; ++file_id) {
-      File& file = *index_.find_file(*file_id);
-      if (file_id < first && has_new_entries && file.status.change_time_ns > cursor_time_ns) {
-        ledger_.update_record(file.record_id,
-                              [](FileRecord& record) { record.counted_packet_count = FileRecord::kWithheld; });
-      } else if (const auto reader = index_.open_file(file, writer_.get_read_bytes())) {
-        skip_bytes(file, *reader, file_id < first ? FileCursor::kWholeFile : cursor->offset);
-        index_.record_content(file, *reader);
-        if (reader->get_fingerprint().offset > index_.get_record(file).sent.offset) {
-          set_sent(file, reader->get_fingerprint());
-        }
-      }
-    }
-    Reporter::print_notice(
-        fmt::format("continuing from {:?}, where version 0.1.0 stopped; the older files that it saw count as sent",
-                    (directory_ / cursor->name).string()));
-    ledger_.set_released_cursor(std::nullopt);
-    writer_.publish();
-  }
-
   /// Returns false if no file is pending.
   bool run_step() {
     // No newer file may overtake one that was renamed or compressed.
@@ -213,7 +141,11 @@ class DirectoryReader {
       refresh();
       return true;
     }
-    File* const file = find_pending_file(next_index_);
+    File* file = index_.find_file(turn_file_id_);
+    if (file == nullptr || !file->is_pending) {
+      turn_file_id_ = 0;
+      file = find_pending_file(next_index_);
+    }
     if (file == nullptr) {
       // Records that changed without a fragment, such as those of a copy, are committed too.
       if (Clock::now() >= next_commit_time_) {
@@ -284,19 +216,21 @@ class DirectoryReader {
     CaptureFile& sender = *file.sender;
     if (const ByteView block = sender.peek_block(file.status.size); !block.empty()) {
       const bool is_first_block = sender.get_fingerprint().packet_count == 0;
+      const FileMerger::Turn turn = merger_.plan_turn(file, block);
+      turn_file_id_ = turn.next_file_id != 0 ? turn.next_file_id : turn_file_id_;
+      if (turn.byte_count == 0) {
+        return;
+      }
       if (sender.follows_damage()) {
         count_skipped_damage(file);
       }
-      // If the writer still changes this block, the file continues from this prefix instead of from its start.
-      if (const Fingerprint& prefix = sender.get_fingerprint(); sender.may_have_old_bytes() && prefix.get_key() != 0) {
-        ledger_.add_record({.state = FileRecord::State::kSettled, .seen = prefix, .sent = prefix});
-      }
-      sender.pass_bytes(block.size(), [this](CaptureScanner& scanner, ByteView bytes) {
+      sender.pass_bytes(turn.byte_count, [this](CaptureScanner& scanner, ByteView bytes) {
         return writer_.write_records(scanner, bytes);
       });
       index_.record_content(file, sender);
       set_sent(file, sender.get_fingerprint());
-      report_overlap(file, sender.get_time_range(), is_first_block);
+      report_overlap(file, {sender.get_scanner().get_first_time_ns(), sender.get_scanner().get_time_ns()},
+                     is_first_block);
     } else if (index_.record_end(file, sender)) {
       if (file.needs_comparison) {
         file.sender.reset();
@@ -309,14 +243,15 @@ class DirectoryReader {
     }
   }
 
-  /// `times` are those of what was sent of `file`.
+  /// `times` are those of the first and the last packet that were sent of `file`.
   void report_overlap(const File& file, const TimeRange& times, bool is_first_block) {
     const TimeRange previous_times = std::exchange(sent_times_, times);
     if (is_first_block && previous_times.contains(times.min_ns) &&
         Duration(previous_times.max_ns) - kMaxPacketTimeDifference > Duration(times.min_ns) &&
         !std::exchange(has_reported_overlap_, true)) {
       Reporter::print_notice(
-          fmt::format("{:?} overlaps the packet times of the file before it, which can split their flows; give each "
+          fmt::format("{:?} overlaps the packet times of a file that was sent before it arrived, which can split their "
+                      "flows; give each "
                       "writer a directory of its own",
                       (directory_ / index_.get_record(file).name).string()));
     }
@@ -347,7 +282,7 @@ class DirectoryReader {
   /// Positions the file's sender after the longest prefix that was spooled from any file, or finishes the file.
   void find_sent_prefix(File& file) {
     file.needs_comparison = false;
-    if (is_withheld(index_.get_record(file))) {
+    if (is_withheld(ledger_, index_.get_record(file))) {
       index_.finish_file(file);
       return;
     }
@@ -359,7 +294,7 @@ class DirectoryReader {
       finish_empty_file(file, *reader);
       return;
     }
-    std::vector<Fingerprint> candidates = find_candidates(file, *reader);
+    std::vector<Fingerprint> candidates = find_candidates(file);
     if (candidates.empty() && index_.get_record(file).sent.get_key() == 0) {
       file.sender = std::move(reader);
       return;
@@ -399,30 +334,25 @@ class DirectoryReader {
     }
     reader = index_.open_file(file, writer_.get_read_bytes());
     if (reader != nullptr) {
-      skip_bytes(file, *reader, sent.offset);
+      reader->skip_records(sent.offset, file.status.size);
       const bool is_unchanged = reader->get_fingerprint().checksum == sent.checksum;
       file.sender = is_unchanged ? std::move(reader) : nullptr;
     }
   }
 
   /// The spooled contents that the file, which has a packet, may start with or be the start of.
-  std::vector<Fingerprint> find_candidates(const File& file, const CaptureFile& reader) const {
+  std::vector<Fingerprint> find_candidates(const File& file) const {
     const FileRecord& record = index_.get_record(file);
     std::vector<Fingerprint> candidates;
     for (const FileRecord* other : ledger_.find_records(record.seen.get_key())) {
       const Fingerprint& sent = other->sent;
       candidates.push_back(sent);
       // An earlier content of this file may have had an older capture's bytes after these.
-      for (const Fingerprint::Prefix& prefix : {sent.before_ordered_packet, sent.after_ordered_packet}) {
+      for (const Fingerprint::Prefix& prefix :
+           {sent.before_last_packet, sent.after_last_packet, sent.before_step_packet, sent.after_step_packet}) {
         if (other != &record && other->file_id == record.file_id && prefix.packet_count > 0) {
           candidates.push_back(sent.get_prefix(prefix));
         }
-      }
-    }
-    if (record.tail.last.key != record.seen.get_key() && index_.find_sent_capture(file) != nullptr) {
-      // A writer that overwrites the file in place may have written only its file header.
-      if (const std::optional<Fingerprint> prefix = reader.find_equal_packets(record.tail, file.status.size)) {
-        candidates.push_back(*prefix);
       }
     }
     std::erase_if(candidates, [&](const Fingerprint& candidate) { return !candidate.is_compatible(record.seen); });
@@ -439,11 +369,9 @@ class DirectoryReader {
           !record->seen.is_compatible(content)) {
         continue;
       }
-      // A failure to open it must not change the state of the listed file.
-      File longer_file{.record_id = file->record_id, .status = file->status};
-      if (const auto reader = index_.open_file(longer_file, writer_.get_read_bytes())) {
+      if (const auto reader = index_.open_reader(*file, writer_.get_read_bytes())) {
         std::vector candidates{content};
-        if (match_candidates(longer_file, *reader, candidates).offset == content.offset) {
+        if (match_candidates(*file, *reader, candidates).offset == content.offset) {
           return Comparison::kPrefix;
         }
         // A file that was truncated or overwritten since the listing proves nothing.
@@ -455,7 +383,7 @@ class DirectoryReader {
 
   /// Without a packet, a file cannot be identified, and has nothing to send.
   void finish_empty_file(File& file, CaptureFile& reader) {
-    skip_bytes(file, reader, UINT64_MAX);
+    reader.skip_records(UINT64_MAX, file.status.size);
     if (reader.get_fingerprint().get_key() != 0) {
       index_.record_content(file, reader);
     } else if (index_.record_end(file, reader)) {
@@ -484,13 +412,6 @@ class DirectoryReader {
     return longest;
   }
 
-  static void skip_bytes(const File& file, CaptureFile& reader, uint64_t end_offset) {
-    for (ByteView block;
-         reader.get_fingerprint().offset < end_offset && !(block = reader.peek_block(file.status.size)).empty();) {
-      reader.pass_bytes(std::min<uint64_t>(block.size(), end_offset - reader.get_fingerprint().offset));
-    }
-  }
-
   void set_sent(const File& file, const Fingerprint& sent) {
     ledger_.update_record(file.record_id, [&](FileRecord& record) { record.sent = sent; });
   }
@@ -501,6 +422,9 @@ class DirectoryReader {
   SpoolWriter& writer_;
   FileLedger& ledger_;
   DirectoryIndex index_;
+  FileMerger merger_;
+  /// The file to which the merger has given the turn; 0 if the queue's first has it.
+  uint64_t turn_file_id_ = 0;
   /// The ids of the files that were pending at the last listing, and the first that may still be, or be uncounted.
   std::vector<uint64_t> queue_;
   size_t next_index_ = 0;

@@ -1,5 +1,5 @@
 // A commit is its payload's size and CRC-32C, and the payload: a version, the Header, and for each changed id its
-// record or none. A record that is not settled is followed by its FileTail, and each record by its extension.
+// record, with its length. An empty one is a removal.
 #include "tap/file_ledger.h"
 
 #include <cerrno>
@@ -12,6 +12,7 @@
 #include "base/files.h"
 #include "base/hash.h"
 #include "eagerpipe/serialization.h"
+#include "migration/tap/ledger_record.h"
 
 namespace eagerpipe {
 namespace {
@@ -19,12 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kFileName = "files";
-constexpr std::string_view kReleasedTimeFileName = "cursor-time";
-constexpr uint32_t kFormatVersion = 3;
-/// It has no extensions.
-constexpr uint32_t kTailFormatVersion = 2;
-/// That of version 0.2.0, which refuses any other. It has no FileTail.
-constexpr uint32_t kReleasedFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 4;
 constexpr size_t kCommitHeaderBytes = 2 * sizeof(uint32_t);
 constexpr uint64_t kMinCompactionBytes = 256U << 10;
 
@@ -41,16 +37,10 @@ std::optional<ByteView> parse_commit(ByteView bytes) {
   return is_intact ? std::optional(bytes.first(size)) : std::nullopt;
 }
 
-bool has_tail(const std::optional<FileRecord>& record) {
-  return record && record->state != FileRecord::State::kSettled;
-}
-
-template <class Archive>
-void serialize_extension(Archive& archive, FileRecord& record) {
-  for (Fingerprint* fingerprint : {&record.seen, &record.sent}) {
-    archive(fingerprint->before_ordered_packet, fingerprint->after_ordered_packet);
-  }
-  archive(record.tail.header_checksum, record.tail.checksum, record.tail.link_type_checksum);
+std::optional<FileRecord> read_record(ByteReader& reader) {
+  Bytes bytes;
+  reader(bytes);
+  return bytes.empty() ? std::nullopt : std::optional(decode<FileRecord>(bytes));
 }
 
 }  // namespace
@@ -85,9 +75,10 @@ void FileLedger::load() {
     compacted_bytes_ = compacted_bytes_ == 0 ? file_bytes_ : compacted_bytes_;
   }
   // A crash leaves only the last commit incomplete. Spool detects damage to that one.
-  for (const Bytes& version : {encode(kFormatVersion), encode(kTailFormatVersion), encode(kReleasedFormatVersion)}) {
+  for (uint32_t version = 1; version <= kFormatVersion; ++version) {
+    const Bytes marker = encode(version);
     for (size_t index = file_bytes_ + kCommitHeaderBytes;
-         (index = content.find(to_text(version), index + 1)) != std::string::npos;) {
+         (index = content.find(to_text(marker), index + 1)) != std::string::npos;) {
       if (parse_commit(to_bytes(content).subspan(index - kCommitHeaderBytes))) {
         throw_ledger_damage(path_.parent_path());
       }
@@ -101,20 +92,15 @@ void FileLedger::apply_commit(ByteView payload) {
   ByteReader reader(payload);
   uint32_t version = 0;
   reader(version);
-  if (version < kReleasedFormatVersion || version > kFormatVersion) {
+  if (version == 0 || version > kFormatVersion) {
     throw Error(ExitCode::kFailure, fmt::format("{} has the unknown version {}", path_.string(), version));
   }
   reader(header_.writer_state, header_.input_directory, header_.released_cursor);
   while (!reader.get_remaining().empty()) {
     uint64_t id = 0;
-    std::optional<FileRecord> record;
-    reader(id, record);
-    if (version != kReleasedFormatVersion && has_tail(record)) {
-      reader(record->tail);
-    }
-    if (version > kTailFormatVersion && record) {
-      serialize_extension(reader, *record);
-    }
+    reader(id);
+    std::optional<FileRecord> record =
+        version == kFormatVersion ? read_record(reader) : read_earlier_ledger_record(reader, version);
     if (records_.contains(id)) {
       extract_record(id);
     }
@@ -131,14 +117,7 @@ Bytes FileLedger::encode_commit(const std::set<uint64_t>& ids) const {
   writer(kFormatVersion, header_.writer_state, header_.input_directory, header_.released_cursor);
   for (const uint64_t id : ids) {
     const auto entry = records_.find(id);
-    auto record = entry == records_.end() ? std::nullopt : std::optional(entry->second);
-    writer(id, record);
-    if (has_tail(record)) {
-      writer(record->tail);
-    }
-    if (record) {
-      serialize_extension(writer, *record);
-    }
+    writer(id, entry == records_.end() ? Bytes() : encode(entry->second));
   }
   Bytes commit = encode(static_cast<uint32_t>(payload.size()), compute_crc32c(payload));
   append_bytes(commit, payload);
@@ -194,16 +173,6 @@ void FileLedger::set_input_directory(std::string directory) {
 void FileLedger::set_released_cursor(std::optional<FileCursor> cursor) {
   header_.released_cursor = std::move(cursor);
   is_header_changed_ = true;
-}
-
-int64_t FileLedger::load_released_time_ns() const {
-  const fs::path path = path_.parent_path() / kReleasedTimeFileName;
-  return fs::exists(path) ? decode<int64_t>(to_bytes(read_file(path))) : header_.released_cursor->modification_time_ns;
-}
-
-void FileLedger::save_released_time(fs::file_time_type time) const {
-  const int64_t time_ns = Duration(std::chrono::file_clock::to_sys(time).time_since_epoch()).count();
-  write_private_file(path_.parent_path() / kReleasedTimeFileName, to_text(encode(time_ns)));
 }
 
 void FileLedger::insert_record(uint64_t id, FileRecord record) {

@@ -6,9 +6,9 @@
 #include <set>
 
 #include "tap/directory_listing.h"
+#include "tap/file_cursor.h"
 #include "tap/file_tail.h"
 #include "tap/fingerprint.h"
-#include "tap/released_spool.h"
 #include "tap/spool_writer.h"
 
 namespace eagerpipe {
@@ -48,14 +48,16 @@ struct FileRecord {
   bool may_have_grown = false;
   /// The packets before this one are sent or counted as dropped.
   uint64_t counted_packet_count = 0;
-  /// Of this content, or of an earlier one of the inode until this one is read to the file's end. The ledger stores it
-  /// after the other fields.
+  /// Of this content, or of the inode's previous one until this has a packet. A settled record has none.
   FileTail tail;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(state, name, file_id, status, is_sent, is_seen, seen, sent, damage, is_truncated, has_unreadable_packet,
             may_have_grown, counted_packet_count);
+    if (state != State::kSettled) {
+      archive(tail);
+    }
   }
 };
 
@@ -78,6 +80,7 @@ class FileLedger {
   /// Creates a ledger in `spool_directory` that lacks this process's commits. Throws Error.
   void copy_loaded_state(const std::filesystem::path& spool_directory) const;
 
+  std::filesystem::path get_directory() const { return path_.parent_path(); }
   /// At the last commit.
   const SpoolWriter::State& get_writer_state() const { return header_.writer_state; }
   bool has_changes(const SpoolWriter::State& writer_state) const;
@@ -90,9 +93,6 @@ class FileLedger {
   /// Set until the files that version 0.1.0 has sent are recorded.
   const std::optional<FileCursor>& get_released_cursor() const { return header_.released_cursor; }
   void set_released_cursor(std::optional<FileCursor> cursor);
-  /// When that version stored its cursor, in nanoseconds since 1970.
-  int64_t load_released_time_ns() const;
-  void save_released_time(std::filesystem::file_time_type time) const;
 
   const Records& get_records() const { return records_; }
   const FileRecord& get_record(uint64_t id) const { return records_.at(id); }

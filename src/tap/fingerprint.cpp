@@ -11,11 +11,11 @@ uint64_t get_next_checkpoint(uint64_t offset) {
   return offset + offset / 4;
 }
 
-/// Whether `shorter` has a packet that is not earlier than the first where `longer` has another one, or an earlier one.
-bool has_other_ordered_packet(const Fingerprint& shorter, const Fingerprint& longer) {
-  const Fingerprint::Prefix& last = longer.after_ordered_packet;
-  return shorter.offset <= longer.offset && last.packet_count > 0 &&
-         shorter.after_ordered_packet.packet_count >= last.packet_count && shorter.after_ordered_packet != last;
+/// Whether `shorter` includes the packets of the largest step of `longer`, but has another step.
+bool has_other_step(const Fingerprint& shorter, const Fingerprint& longer) {
+  const Fingerprint::Prefix& step = longer.after_step_packet;
+  return shorter.offset <= longer.offset && step.packet_count > 0 && shorter.packet_count > step.packet_count &&
+         shorter.after_step_packet.packet_count > 0 && shorter.after_step_packet != step;
 }
 
 }  // namespace
@@ -54,8 +54,8 @@ bool Fingerprint::is_compatible(const Fingerprint& other) const {
   const auto [mine, others] = std::ranges::mismatch(checkpoints, other.checkpoints);
   return get_key() != 0 && get_key() == other.get_key() &&
          (mine == checkpoints.end() || others == other.checkpoints.end()) &&
-         (offset != other.offset || checksum == other.checksum) && !has_other_ordered_packet(*this, other) &&
-         !has_other_ordered_packet(other, *this);
+         (offset != other.offset || checksum == other.checksum) && !has_other_step(*this, other) &&
+         !has_other_step(other, *this);
 }
 
 }  // namespace eagerpipe

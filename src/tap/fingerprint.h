@@ -31,10 +31,12 @@ struct Fingerprint {
   /// The checksum's low half at first_packet_end, and then whenever the offset has grown by a quarter. They compare
   /// fingerprints of different lengths.
   std::vector<uint32_t> checkpoints;
-  /// Around the last packet that is not earlier than the first; empty if unknown. If a writer is overwriting an older
-  /// capture in place, it continues in or after that packet. The ledger stores them apart from the other fields.
-  Prefix before_ordered_packet;
-  Prefix after_ordered_packet;
+  /// Where a file can continue whose later bytes prove to have been an older capture's: around the last packet, and
+  /// around the packet that precedes the largest step in time. Each is empty if it is unknown.
+  Prefix before_last_packet;
+  Prefix after_last_packet;
+  Prefix before_step_packet;
+  Prefix after_step_packet;
 
   /// `bytes` follow `offset`. The other arguments describe the capture up to their end.
   void extend(ByteView bytes, uint64_t total_packet_count, uint64_t first_packet_end_offset);
@@ -43,10 +45,7 @@ struct Fingerprint {
   Prefix get_end() const { return {offset, packet_count, checksum}; }
   /// `prefix` must be one of this, with a packet.
   Fingerprint get_prefix(const Prefix& prefix) const;
-  /// Those after the last ordered packet; 0 if that is unknown.
-  uint64_t count_earlier_packets() const {
-    return after_ordered_packet.packet_count > 0 ? packet_count - after_ordered_packet.packet_count : 0;
-  }
+  uint64_t get_step_offset() const { return after_step_packet.offset; }
 
   /// Equal for captures with the same header and first packet; 0 without a packet.
   uint64_t get_key() const { return checkpoints.empty() ? 0 : first_packet_end << 32 | checkpoints.front(); }
@@ -55,7 +54,8 @@ struct Fingerprint {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(offset, packet_count, checksum, first_packet_end, checkpoints);
+    archive(offset, packet_count, checksum, first_packet_end, checkpoints, before_last_packet, after_last_packet,
+            before_step_packet, after_step_packet);
   }
 };
 

@@ -47,7 +47,8 @@ SenderConnection::TransferState SenderConnection::get_transfer_state() const {
   socklen_t size = sizeof info;
   ::ioctl(socket_.get(), FIONREAD, &unread_bytes);
   ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {::poll(&request, 1, 0) > 0, unread_bytes > 0, info.tcpi_bytes_received, info.tcpi_last_data_recv * 1ms};
+  return {::poll(&request, 1, 0) > 0, static_cast<uint64_t>(unread_bytes), info.tcpi_bytes_received,
+          info.tcpi_last_data_recv * 1ms};
 }
 
 ssize_t SenderConnection::peek_bytes(MutableByteView destination) {
@@ -65,7 +66,7 @@ SenderConnection::Content SenderConnection::probe_content() {
 }
 
 bool SenderConnection::extend_backlog(const std::filesystem::path& directory) {
-  if (!get_transfer_state().has_unread_bytes) {
+  if (get_transfer_state().unread_bytes == 0) {
     return false;
   }
   if (!backlog_.is_valid()) {
@@ -84,12 +85,15 @@ bool SenderConnection::extend_backlog(const std::filesystem::path& directory) {
   return true;
 }
 
-std::optional<Duration> SenderConnection::find_first_packet_time() const {
-  uint64_t offset = 0;
-  InputReader reader(name_, [&](MutableByteView destination) -> size_t {
-    const ssize_t size = ::pread(backlog_.get(), destination.data(), destination.size(), static_cast<off_t>(offset));
-    offset += std::max<ssize_t>(size, 0);
-    return std::max<ssize_t>(size, 0);
+std::optional<Duration> SenderConnection::find_first_packet_time() {
+  Bytes head(kHeadBytes);
+  head.resize(std::max<ssize_t>(
+      backlog_bytes_ > 0 ? ::pread(backlog_.get(), head.data(), head.size(), 0) : peek_bytes(head), 0));
+  ByteView unread = head;
+  InputReader reader(name_, [&unread](MutableByteView destination) {
+    const size_t size = std::min(destination.size(), unread.size());
+    std::copy_n(std::exchange(unread, unread.subspan(size)).data(), size, destination.data());
+    return size;
   });
   CaptureScanner scanner;
   Bytes buffer(kHeadBytes);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -21,7 +22,7 @@ class SenderConnection {
   struct TransferState {
     /// Each of its bytes has arrived.
     bool is_closed = false;
-    bool has_unread_bytes = false;
+    uint64_t unread_bytes = 0;
     uint64_t received_bytes = 0;
     Duration idle_time{};
   };
@@ -42,8 +43,8 @@ class SenderConnection {
   /// Before the first read: moves bytes that have arrived to an unnamed file in `directory`. Returns whether it has.
   bool extend_backlog(const std::filesystem::path& directory);
   uint64_t get_backlog_bytes() const { return backlog_bytes_; }
-  /// That of the first packet, if the backlog's start has one.
-  std::optional<Duration> find_first_packet_time() const;
+  /// Before the first read: that of the first packet, if that has arrived.
+  std::optional<Duration> find_first_packet_time();
 
   /// read_bytes has something to return without the socket.
   bool has_unread_backlog() const { return read_backlog_bytes_ < backlog_bytes_ || error_number_ != 0; }
@@ -52,8 +53,8 @@ class SenderConnection {
   /// All of the capture is spooled.
   void confirm_end() { set_reset_on_close(false); }
 
-  /// Of the last packet that its stream has spooled.
-  std::atomic<Duration> packet_time{Duration::min()};
+  /// Of the last packet that its stream has spooled, or 0. It outlasts the connection.
+  const std::shared_ptr<std::atomic<Duration>> packet_time = std::make_shared<std::atomic<Duration>>();
 
  private:
   void set_reset_on_close(bool is_enabled) const;
@@ -65,7 +66,7 @@ class SenderConnection {
   std::string peer_host_;
   Duration open_time_ = std::chrono::system_clock::now().time_since_epoch();
   FileDescriptor backlog_;
-  /// Both return to 0 when the backlog is read.
+  /// Both return to 0 when the backlog has been read.
   std::atomic<uint64_t> backlog_bytes_ = 0;
   uint64_t read_backlog_bytes_ = 0;
   int error_number_ = 0;

@@ -7,7 +7,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <xxhash.h>
 
 #include "base/files.h"
 
@@ -19,83 +18,10 @@ namespace fs = std::filesystem;
 constexpr std::string_view kSpoolPrefix = "spool-";
 constexpr std::string_view kClusterLabelPrefix = "cluster-";
 
-std::string format_hash(std::string_view text) {
-  return fmt::format("{:016x}", XXH64(text.data(), text.size(), 0));
-}
-
-fs::path get_default_root() {
-  const char* const state_home = std::getenv("XDG_STATE_HOME");
-  const char* const home = std::getenv("HOME");
-  // The XDG specification says to ignore an empty or relative value.
-  const fs::path root = state_home != nullptr && state_home[0] == '/' ? fs::path(state_home)
-                        : home != nullptr                             ? fs::path(home) / ".local/state"
-                                                                      : fs::path(".");
-  return root / "eagerpipe/spool";
-}
-
-std::string get_seeds_label(const ClientConfig& config) {
-  std::set<std::string> addresses;
-  for (const Endpoint& seed : config.seeds) {
-    addresses.insert(format_address(seed.front()));
-  }
-  return "seeds-" + format_hash(fmt::format("{}", fmt::join(addresses, " ")));
-}
-
-/// Any stream name gives a safe file name, which is still recognizable.
-std::string get_directory_name(const std::string& tenant, const std::string& stream_name) {
-  std::string prefix = stream_name.substr(0, 40);
-  std::ranges::replace_if(
-      prefix, [](unsigned char character) { return std::isalnum(character) == 0; }, '_');
-  return prefix + '-' + format_hash(tenant + '/' + stream_name);
-}
-
-std::vector<fs::path> list_directory(const fs::path& directory) {
-  std::error_code error;
-  std::vector<fs::path> paths(fs::directory_iterator(directory, error), {});
-  errno = error.value();
-  // A tap of files needs no spool directory, and has left nothing in one that it cannot enter.
-  check_file_operation(!error || errno == ENOENT || errno == ENOTDIR || errno == EACCES, "list", directory);
-  return paths;
-}
-
 }  // namespace
 
-SpoolLocation::SpoolLocation(const fs::path& directory, const fs::path& client_path, const ClientConfig& config)
-    : root(directory.empty() ? get_default_root() : directory),
-      tenant(config.tenant),
-      credential_label("credential-" + format_hash(config.get_credential(CredentialKind::kTap))),
-      seeds_label(get_seeds_label(config)) {
-  if (!directory.empty()) {
-    released_roots = {root};
-    return;
-  }
-  const fs::path own_path = fs::canonical(client_path);
-  released_roots = {root / format_hash(own_path.string())};
-  std::set<fs::path> roots;
-  for (const fs::path& path : list_directory(root)) {
-    if (path.filename().string().find('-') == std::string::npos && path != released_roots.front()) {
-      roots.insert(path);
-    }
-  }
-  // The client file that a rotation has replaced is usually beside its successor, and its seeds identify its cluster.
-  std::vector<fs::path> neighbors = roots.empty() ? std::vector<fs::path>() : list_directory(own_path.parent_path());
-  neighbors.insert(neighbors.end(), {own_path.parent_path(), own_path / "client.toml"});
-  for (const fs::path& neighbor : neighbors) {
-    if (const auto match = roots.find(root / format_hash(neighbor.string())); match != roots.end()) {
-      try {
-        if (get_seeds_label(load_client_config(neighbor)) == seeds_label) {
-          released_roots.push_back(*match);
-        }
-        roots.erase(match);
-      } catch (const Error&) {  // Its cluster stays unknown.
-      }
-    }
-  }
-  unidentified_roots.assign(roots.begin(), roots.end());
-}
-
 std::optional<bool> SpoolStore::has_spool(const SpoolLocation& location, const std::string& stream_name) {
-  const fs::path directory = location.root / get_directory_name(location.tenant, stream_name);
+  const fs::path directory = location.get_stream_directory(stream_name);
   if (std::error_code ignored; !fs::exists(directory, ignored)) {
     return std::nullopt;
   }
@@ -107,42 +33,16 @@ SpoolStore::SpoolStore(const SpoolLocation& location, const std::string& stream_
                        Reporter& reporter)
     : location_(location),
       stream_name_(stream_name),
-      directory_name_(get_directory_name(location.tenant, stream_name)),
-      directory_(location.root / directory_name_),
+      directory_(location.get_stream_directory(stream_name)),
       settings_(settings),
-      reporter_(reporter) {
-  recover_released_spools();
+      reporter_(reporter),
+      first_release_(location.first_release_roots, stream_name, directory_.filename()) {
+  pending_sources_ = first_release_.recover_runs([this](const fs::path& path) { lock_or_throw(path); }, reporter);
   for (const Entry& entry : list_entries()) {
     if (entry.labels.contains(location_.credential_label) ||
         (!entry.has_cluster_label && entry.labels.contains(location_.seeds_label))) {
       lock_or_throw(entry.path);
       adopt(entry.path);
-    }
-  }
-}
-
-void SpoolStore::recover_released_spools() {
-  for (const fs::path& root : location_.released_roots) {
-    const fs::path directory = root / directory_name_;
-    if (ReleasedRun::list_runs(directory).empty() && !has_released_cursor(directory)) {
-      continue;
-    }
-    lock_or_throw(directory);
-    const std::optional<FileCursor> cursor = recover_released_cursor(directory);
-    if (cursor && (!released_cursor_ || released_cursor_->is_before(*cursor))) {
-      released_cursor_ = cursor;
-      released_time_ = get_released_cursor_time(directory);
-    }
-    std::ranges::move(ReleasedRun::list_runs(directory), std::back_inserter(pending_sources_));
-  }
-  for (const fs::path& root : location_.unidentified_roots) {
-    if (const fs::path directory = root / directory_name_; !ReleasedRun::list_runs(directory).empty()) {
-      reporter_.report_failure(
-          {ExitCode::kFailure,
-           fmt::format("stream {:?}: the spool {} has unsent packets of an unknown cluster; move it to {} if they are "
-                       "for this one, and otherwise send them with their own --cluster or delete it",
-                       stream_name_, directory.string(),
-                       (location_.released_roots.front() / directory_name_).string())});
     }
   }
 }
@@ -260,7 +160,7 @@ std::optional<SpoolStore::LedgerSpool> SpoolStore::open_ledger_spool() {
     own_path_ = pending_paths_.extract(path).value();
   }
   // The credential may have been rotated, and a ring must be spooled even if the cluster does not answer.
-  if (own_path_.empty() && !is_cluster_identified() && !released_cursor_) {
+  if (own_path_.empty() && !is_cluster_identified() && !first_release_.has_cursor()) {
     fs::path newest_path;
     for (const Entry& entry : list_entries()) {
       if (FileLedger::exists(entry.path) && entry.labels.contains(location_.seeds_label)) {
@@ -282,30 +182,12 @@ std::optional<SpoolStore::LedgerSpool> SpoolStore::open_ledger_spool() {
         lock_or_throw(entry.path);
       }
     }
-    for (const fs::path& root : released_cursor_ ? std::vector<fs::path>() : location_.unidentified_roots) {
-      const fs::path directory = root / directory_name_;
-      if (has_released_cursor(directory) || !ReleasedRun::list_runs(directory).empty()) {
-        throw Error(
-            ExitCode::kFailure,
-            fmt::format("stream {:?}: the spool {} says which files were sent to an unknown cluster; move it to "
-                        "{} if that is this one, and otherwise use it with its own --cluster first or delete it",
-                        stream_name_, directory.string(),
-                        (location_.released_roots.front() / directory_name_).string()));
-      }
-    }
+    first_release_.check_no_unidentified_cursor();
     create_directory();
   }
   const auto ledger = std::make_shared<FileLedger>(own_path_);
   const auto spool = std::make_shared<Spool>(own_path_, settings_, ledger->get_writer_state().end);
-  if (released_cursor_) {
-    ledger->save_released_time(released_time_);
-    ledger->set_released_cursor(released_cursor_);
-    spool->synchronize();
-    ledger->commit(ledger->get_writer_state());
-    for (const fs::path& root : location_.released_roots) {
-      remove_released_cursor(root / directory_name_);
-    }
-  }
+  first_release_.move_cursor(*ledger, *spool);
   return LedgerSpool{spool, ledger};
 }
 

@@ -4,30 +4,13 @@
 #include <filesystem>
 #include <set>
 
-#include "access/client_config.h"
 #include "tap/file_ledger.h"
 #include "tap/generation_hint.h"
 #include "tap/reporter.h"
+#include "tap/spool_location.h"
 #include "tap/uncompared_inputs.h"
 
 namespace eagerpipe {
-
-/// Where a tap's spools are, and what it knows of its cluster before that answers.
-struct SpoolLocation {
-  /// `directory` is --spool-directory, or empty for the default. `client_path` is the argument of --cluster.
-  SpoolLocation(const std::filesystem::path& directory, const std::filesystem::path& client_path,
-                const ClientConfig& config);
-
-  std::filesystem::path root;
-  std::string tenant;
-  /// Only one cluster accepts a credential. Equal seeds are weaker evidence: they count until a cluster has answered.
-  std::string credential_label;
-  std::string seeds_label;
-  /// The roots of version 0.1.0, which had one for each client file: those of this cluster, with that of `client_path`
-  /// first, and those whose cluster is unknown.
-  std::vector<std::filesystem::path> released_roots;
-  std::vector<std::filesystem::path> unidentified_roots;
-};
 
 /// The spools of one tenant and stream name. Each is a directory with empty label files that say which cluster it
 /// belongs to, and is locked while a process uses it. Methods throw Error.
@@ -56,7 +39,7 @@ class SpoolStore {
   /// ledgers have other seeds.
   std::optional<LedgerSpool> open_ledger_spool();
   /// Whether the ledger starts from a cursor of version 0.1.0, which says what the earlier generations have.
-  bool is_cursor_migrated() const { return released_cursor_.has_value(); }
+  bool is_cursor_migrated() const { return first_release_.has_cursor(); }
 
   /// After identify_cluster: the oldest source that an earlier process left and that is not drained; null if none.
   /// A killed tap's spool that was drained from the start is returned too, until remove_pending_source is called,
@@ -88,14 +71,13 @@ class SpoolStore {
   void adopt(const std::filesystem::path& path);
   void add_labels(const std::filesystem::path& path) const;
   std::filesystem::path create_directory();
-  void recover_released_spools();
 
   const SpoolLocation& location_;
   std::string stream_name_;
-  std::filesystem::path directory_name_;
   std::filesystem::path directory_;
   Spool::Settings settings_;
   Reporter& reporter_;
+  FirstReleaseState first_release_;
   UncomparedInputs uncompared_inputs_{directory_};
   GenerationHintStore::UnsavedGenerations unsaved_generations_;
   std::string cluster_label_;
@@ -108,8 +90,6 @@ class SpoolStore {
   bool needs_loss_check_ = false;
   std::filesystem::path own_path_;
   bool is_own_path_assumed_ = false;
-  std::optional<FileCursor> released_cursor_;
-  std::filesystem::file_time_type released_time_;
 };
 
 }  // namespace eagerpipe

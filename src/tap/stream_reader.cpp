@@ -103,7 +103,7 @@ StreamReader::Outcome StreamReader::read_bytes(Input& input) {
   if (const std::optional<Duration> packet_time = input.capture.find_packet_time()) {
     input.clock.record_read(input.read_time, *packet_time, input.capture.has_partial_record());
     if (input.connection != nullptr) {
-      input.connection->packet_time = *packet_time;
+      *input.connection->packet_time = *packet_time;
     }
   }
   if (!stop_time_) {

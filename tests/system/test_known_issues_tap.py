@@ -16,7 +16,6 @@ from numbered_packets import (
     build_record,
     build_records,
     check_delivery,
-    check_ordered_delivery,
     make_names,
     read_delivery,
     wait_for_query,
@@ -24,28 +23,11 @@ from numbered_packets import (
 from stream_results import SMALL_CLUSTER
 from test_tap_connections import (
     build_padding,
-    is_live_sender_read_during_a_replay,
     open_connection,
-    send_after_an_empty_connection,
-    send_backlog_and_live_packet,
-    send_live_backlogs,
-    send_overlapping_uploads,
-    send_upload_during_a_long_replay,
-    start_listener,
     start_listener_on_a_full_file_system,
 )
 from test_tap_directory import (
-    build_cycle,
-    count_repeats_after_a_kill_within_a_rest,
-    follow_ring_from_within_a_cycle,
     install_released_cursor,
-    overwrite_an_unread_cycle,
-    overwrite_in_place,
-    pause_within_last_packet,
-    send_edited_copy,
-    send_ring_after_a_pause,
-    send_ring_from_within_a_cycle,
-    write_backlog_of_two_writers,
 )
 from test_tap_identity import write_capture
 from test_tap_incomplete_generations import (
@@ -93,12 +75,6 @@ def test_shorter_input_with_new_packets_is_sent(cluster: Cluster) -> None:
     assert "new" in read_delivery(cluster).counts
 
 
-@pytest.mark.xfail(strict=True, reason="a reset is a read error even if the connection has had no byte")
-def test_reset_empty_connection_is_no_bad_input(cluster: Cluster) -> None:
-    """The control is test_empty_connection_is_no_bad_input."""
-    assert send_after_an_empty_connection(cluster, is_reset=True) == 0
-
-
 @pytest.mark.xfail(strict=True, reason="an input that differs from every generation is sent whole")
 def test_shared_prefix_is_sent_once(cluster: Cluster) -> None:
     names = make_names("query", 1000)
@@ -134,30 +110,6 @@ def test_packets_that_wait_in_a_pipe_at_a_crash_are_counted(cluster: Cluster) ->
     assert read_delivery(cluster).dropped_count == 10
 
 
-@pytest.mark.xfail(strict=True, reason="a stream has one packet time, and a live connection is not held back")
-def test_replay_beside_a_live_connection_splits_no_flow(cluster: Cluster) -> None:
-    tap = start_listener(cluster)
-    with open_connection(cluster) as replay, open_connection(cluster) as live:
-        for index in range(2):
-            for name, connection, time_s in (("replay", replay, 10**9), ("live", live, int(time.time()))):
-                connection.sendall(PCAP_HEADER * (index == 0) + build_record(f"{name}{index}", time_s) * 1100)
-                wait_for_query(cluster, f"{name}{index}")
-    tap.terminate()
-    tap.wait(TIMEOUT_S)
-    assert len(cluster.read_results(1, "--event-type", "flow")) == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read is spooled whole")
-def test_live_backlog_within_one_read_is_in_time_order(cluster: Cluster) -> None:
-    check_ordered_delivery(cluster, send_live_backlogs(cluster, later_packet_count=1))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a longer hold would lose the upload")
-def test_long_replay_beside_a_later_upload_splits_no_flow(cluster: Cluster) -> None:
-    send_upload_during_a_long_replay(cluster)
-    assert len(cluster.read_results(1, "--event-type", "flow")) == 2
-
-
 @pytest.mark.parametrize(
     "sender_timeout_ms",
     [0, pytest.param(500, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tap has no space"))],
@@ -176,17 +128,6 @@ def test_closed_upload_outlasts_a_full_spool(cluster: Cluster, tmp_path: Path, s
     check_delivery(cluster, ["end"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an idle connection, which blocks no other")
-def test_upload_whose_end_stalls_stays_in_order(cluster: Cluster) -> None:
-    check_ordered_delivery(cluster, send_overlapping_uploads(cluster, is_stalled=True))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a whole file can have the same bytes")
-def test_in_place_writer_pauses_within_the_last_packet(cluster: Cluster, directory: Path) -> None:
-    names = pause_within_last_packet(cluster, directory)
-    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a generation that the recovery has lost looks the same")
 def test_delivered_directory_is_no_loss_of_a_recovery(cluster: Cluster, directory: Path) -> None:
     names = write_capture(directory, 0)
@@ -203,36 +144,6 @@ def test_unnoticed_expiry_before_a_recovery_is_no_loss(start_cluster: Callable[.
     assert cluster.run("send", directory, check=False).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stream has one packet time, and files are sent whole")
-def test_backlog_of_two_writers_splits_no_flow(cluster: Cluster, directory: Path) -> None:
-    write_backlog_of_two_writers(directory)
-    cluster.run("send", directory)
-    assert len(cluster.read_results(1, "--event-type", "flow")) == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an earlier time marks the old capture's rest")
-def test_ring_that_is_first_read_after_a_clock_step(cluster: Cluster, directory: Path) -> None:
-    names = follow_ring_from_within_a_cycle(cluster, directory, old_cycle=2)
-    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has no end of a capture that was sent whole")
-def test_ring_that_is_first_read_after_a_wrap_and_wraps_again(cluster: Cluster, directory: Path) -> None:
-    path = directory / "ring0"
-    path.write_bytes(build_cycle(0, make_names("old", 10)))
-    overwrite_in_place(path, build_cycle(1, make_names("mid", 5)))
-    cluster.run("send", directory)
-    overwrite_in_place(path, build_cycle(1, make_names("mid", 10)))
-    overwrite_in_place(path, build_cycle(2, make_names("new", 2)))
-    cluster.run("send", directory, check=False)
-    assert set(read_delivery(cluster).counts.values()) == {1}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new capture could have such packets itself")
-def test_cycle_between_two_runs_whose_records_line_up_is_reported(cluster: Cluster, directory: Path) -> None:
-    assert "at least 1 packets" in overwrite_an_unread_cycle(cluster, directory, b"").stderr
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a ledger of version 0.2.0 has no last generation either")
 def test_loss_of_a_directory_without_its_last_generation(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
     names = write_capture(directory, 0)
@@ -245,24 +156,6 @@ def test_loss_of_a_directory_without_its_last_generation(cluster: Cluster, direc
     assert cluster.run("send", directory, check=False).returncode == ExitCode.UNAVAILABLE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an earlier time marks the old capture's rest")
-def test_ring_that_is_first_read_after_reordered_first_packets(cluster: Cluster, directory: Path) -> None:
-    names = send_ring_from_within_a_cycle(cluster, directory, [2, 0, 1, *range(3, 10)])
-    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change first counts as growth of the sent content")
-def test_copy_with_a_late_edit_counts_no_drop(cluster: Cluster, directory: Path) -> None:
-    exit_code = send_edited_copy(cluster, directory, b"query-100\0", b"edits-100\0")
-    assert (exit_code, read_delivery(cluster).dropped_count) == (0, 0)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a writer that has begun to overwrite it looks the same")
-def test_copy_with_an_edited_first_time_is_sent(cluster: Cluster, directory: Path) -> None:
-    old_time, new_time = (time_s.to_bytes(4, "little") for time_s in (1_700_000_000, 1_699_999_999))
-    assert send_edited_copy(cluster, directory, old_time, new_time) == 0
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.2.0 did not record its last generation")
 def test_aborted_file_is_no_loss_of_an_expired_released_directory(
     start_cluster: Callable[..., Cluster], directory: Path, tmp_path: Path
@@ -273,17 +166,6 @@ def test_aborted_file_is_no_loss_of_an_expired_released_directory(
     accept_without_results(cluster, lambda: cluster.run("send", "--stream", directory.name, tmp_path / "other"))
     cluster.run("stream", "abort", directory.name)
     assert cluster.run("send", directory, check=False).returncode == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without the old capture, its bytes look like new ones")
-def test_ring_that_is_first_read_within_a_packet(cluster: Cluster, directory: Path) -> None:
-    check_delivery(cluster, send_ring_after_a_pause(cluster, directory, packet_count=10, unwritten_bytes=50))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change first counts as growth of the sent content")
-def test_large_ring_that_is_first_read_within_a_cycle_counts_no_drop(cluster: Cluster, directory: Path) -> None:
-    send_ring_after_a_pause(cluster, directory, packet_count=100, unwritten_bytes=0)
-    assert read_delivery(cluster).dropped_count == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cursor may be of another directory of that name")
@@ -314,21 +196,6 @@ def test_input_that_ends_in_the_head_of_an_aborted_continuation(cluster: Cluster
 def test_outdated_ledger_reports_repeats_after_an_abort(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
     stderr = send_with_an_outdated_ledger(cluster, directory, tmp_path, "abort")
     assert "is repeated" in stderr or max(read_delivery(cluster).counts.values()) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger gets a file's tail only at the file's end")
-def test_kill_within_a_rest_whose_read_end_is_overwritten(cluster: Cluster, directory: Path) -> None:
-    assert count_repeats_after_a_kill_within_a_rest(cluster, directory, new_packet_count=13) == 0
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it does not wait for an upload in the 2 s of its hold")
-def test_live_connection_waits_for_a_held_backlog(cluster: Cluster) -> None:
-    check_ordered_delivery(cluster, send_backlog_and_live_packet(cluster, has_idle_connection=True))
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it looks like a replay; a pause of 2 s releases it")
-def test_live_sender_with_a_late_clock_is_not_held(cluster: Cluster) -> None:
-    assert is_live_sender_read_during_a_replay(cluster, clock_lag_s=60)
 
 
 @pytest.mark.xfail(strict=True, reason="only its predecessor's end gives the offset of a library's generation")

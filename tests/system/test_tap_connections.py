@@ -7,8 +7,9 @@ import socket
 import struct
 import subprocess
 import time
+from collections import defaultdict
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -54,6 +55,13 @@ def open_connection(cluster: Cluster) -> socket.socket:
     return connection
 
 
+def read_queries_by_stream(cluster: Cluster, stream_count: int) -> dict[str, list[str]]:
+    queries = defaultdict(list)
+    for event in cluster.read_results(stream_count, "--event-type", "dns"):
+        queries[event["stream_name"]].append(event["dns"]["rrname"])
+    return queries
+
+
 def test_uploads_wait_while_the_spool_is_full(cluster: Cluster, tmp_path: Path) -> None:
     holder = start_tap(cluster, "--stream", "name", "--spool-directory", tmp_path / "holder")
     write_input(holder, build_capture(["holder"]))
@@ -80,41 +88,33 @@ def test_concurrent_replays_of_different_times_split_no_flow(cluster: Cluster) -
     assert len(cluster.read_results(1, "--event-type", "flow")) == 2
 
 
-def build_block(byte_order: str, block_type: int, body: bytes) -> bytes:
-    body += bytes(-len(body) % 4)
-    size = struct.pack(byte_order + "I", len(body) + 12)
-    return struct.pack(byte_order + "I", block_type) + size + body + size
-
-
-@pytest.mark.parametrize("byte_orders", ["<<", "<>"])
-def test_drop_counters_of_concurrent_connections_count_once(cluster: Cluster, byte_orders: str) -> None:
-    tap = start_listener(cluster)
-    with open_connection(cluster) as first, open_connection(cluster) as second:
-        for drop_total in (10, 20, 30):
-            for connection, order in zip((first, second), byte_orders, strict=True):
-                name = f"query{drop_total}-{connection.fileno()}"
-                frame = build_record(name, 0)[16:]
-                prefix = struct.pack(order + "III", 0, *divmod(time.time_ns() // 1000, 1 << 32))
-                blocks = [
-                    (0x0A0D0D0A, struct.pack(order + "IHHq", 0x1A2B3C4D, 1, 0, -1)),
-                    (1, struct.pack(order + "HHI", PCAP_HEADER[20], 0, 0)),
-                    (5, prefix + struct.pack(order + "HHQI", 5, 8, drop_total, 0)),
-                    (6, prefix + struct.pack(order + "II", len(frame), len(frame)) + frame),
-                ][0 if drop_total == 10 else 2 :]
-                connection.sendall(b"".join(build_block(order, *block) for block in blocks))
-                wait_for_query(cluster, name)
+def test_each_address_has_its_own_stream_and_clock(cluster: Cluster) -> None:
+    tap = start_listener(cluster, stderr=subprocess.PIPE)
+    with open_connection(cluster) as replay, open_connection_from_another_host(cluster) as live:
+        for index in range(2):
+            for name, connection, time_s in (("replay", replay, 10**9), ("live", live, 2 * 10**9)):
+                connection.sendall(PCAP_HEADER * (index == 0) + build_record(f"{name}{index}", time_s) * 1100)
+                wait_for_query(cluster, f"{name}{index}")
     tap.terminate()
-    assert tap.wait(TIMEOUT_S) == 0
-    events = cluster.read_results(1, "--event-type", "chunk")
-    assert sum(event["chunk"]["dropped_packet_count"] for event in events) == 60
+    assert b'go to stream "name#2"' in tap.communicate(timeout=TIMEOUT_S)[1] and tap.returncode == 0
+    flows = cluster.read_results(2, "--event-type", "flow")
+    assert sorted(event["stream_name"] for event in flows) == ["name", "name#2"]
 
 
-def test_two_quiet_connections_have_quiet_time(cluster: Cluster) -> None:
+def test_restarted_tap_sends_the_spool_of_a_further_source(cluster: Cluster) -> None:
+    cluster.down()
+    tap = start_listener(cluster)
+    for name, connect in (("first", open_connection), ("second", open_connection_from_another_host)):
+        with connect(cluster) as connection:
+            connection.sendall(build_capture([name]))
+            connection.shutdown(socket.SHUT_WR)
+            assert connection.recv(1) == b""
+    tap.kill()
+    tap.wait()
+    cluster.up()
     start_listener(cluster)
-    with open_connection(cluster) as first, open_connection(cluster) as second:
-        for connection in (first, second):
-            connection.sendall(PCAP_HEADER + build_record("query", int(time.time())))
-        wait_until(lambda: cluster.run("results", "--event-type", "flow").stdout, "the idle flow has ended")
+    wait_for_query(cluster, "second")
+    check_delivery(cluster, ["first", "second"])
 
 
 def test_idle_flow_ends_after_its_sender_disconnects(cluster: Cluster) -> None:
@@ -167,28 +167,51 @@ def test_consecutive_uploads_stay_in_order(cluster: Cluster) -> None:
     check_ordered_delivery(cluster, names)
 
 
-def send_overlapping_uploads(cluster: Cluster, is_stalled: bool) -> list[str]:
-    """The end of the first file arrives after the second file, as over a network. Returns the queries."""
+@pytest.mark.parametrize("stall_s", [0.2, 3])
+def test_upload_waits_for_the_end_of_the_previous_one(cluster: Cluster, stall_s: float) -> None:
+    """The end of the first file arrives after the second file, as over a network."""
     tap = start_listener(cluster)
     with open_connection(cluster) as first:
         first.sendall(PCAP_HEADER + build_record("start", 10**9))
         with open_connection(cluster) as second:
             second.sendall(PCAP_HEADER + build_record("next", 10**9 + 5))
-        if is_stalled:
-            wait_for_query(cluster, "next")
-        time.sleep(0.2)
+        time.sleep(stall_s)
         first.sendall(build_record("end", 10**9 + 4))
     tap.terminate()
     assert tap.wait(TIMEOUT_S) == 0
-    return ["start", "end", "next"]
+    assert read_queries_by_stream(cluster, 1) == {"name": ["start", "end", "next"]}
 
 
-def test_upload_waits_for_the_end_of_the_previous_one(cluster: Cluster) -> None:
-    check_ordered_delivery(cluster, send_overlapping_uploads(cluster, is_stalled=False))
+def test_upload_beside_one_that_stays_open_gets_its_own_stream(cluster: Cluster) -> None:
+    tap = start_listener(cluster)
+    with open_connection(cluster) as first:
+        first.sendall(PCAP_HEADER + build_record("start", 10**9))
+        with open_connection(cluster) as second:
+            second.sendall(PCAP_HEADER + build_record("next", 10**9 + 5))
+        wait_for_query(cluster, "next")
+        first.sendall(build_record("end", 10**9 + 4))
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    assert read_queries_by_stream(cluster, 2) == {"name": ["start", "end"], "name#2": ["next"]}
 
 
-def send_backlog_and_live_packet(cluster: Cluster, has_idle_connection: bool) -> list[str]:
-    """Returns the queries."""
+def test_waiting_connection_does_not_pause_its_sender(cluster: Cluster) -> None:
+    """It sends more than the kernel buffers, while the previous connection keeps delivering its rest."""
+    tap = start_listener(cluster)
+    with open_connection(cluster) as first, open_connection(cluster) as second, ThreadPoolExecutor() as executor:
+        first.sendall(PCAP_HEADER + build_record("start", 10**9))
+        content = PCAP_HEADER + build_padding(10**9 + 5, 30_000) + build_record("next", 10**9 + 5)
+        upload = executor.submit(second.sendall, content)
+        while not wait([upload], 0.05).done:
+            first.sendall(build_padding(10**9, 10))
+        first.sendall(build_record("end", 10**9 + 4))
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    assert read_queries_by_stream(cluster, 1) == {"name": ["start", "end", "next"]}
+
+
+@pytest.mark.parametrize("has_idle_connection", [False, True])
+def test_live_connection_follows_the_backlog_of_its_sender(cluster: Cluster, has_idle_connection: bool) -> None:
     tap = start_listener(cluster)
     idle_connections = [open_connection(cluster)] if has_idle_connection else []
     names = make_names("backlog" * 8, 2400)
@@ -204,11 +227,7 @@ def send_backlog_and_live_packet(cluster: Cluster, has_idle_connection: bool) ->
     assert tap.wait(TIMEOUT_S) == 0
     for connection in idle_connections:
         connection.close()
-    return [*names, "live"]
-
-
-def test_live_connection_waits_for_the_unread_backlog_of_its_sender(cluster: Cluster) -> None:
-    check_ordered_delivery(cluster, send_backlog_and_live_packet(cluster, has_idle_connection=False))
+    assert read_queries_by_stream(cluster, 1) == {"name": [*names, "live"]}
 
 
 def build_padding(time_s: int, packet_count: int) -> bytes:
@@ -238,7 +257,7 @@ def open_connection_from_another_host(cluster: Cluster) -> socket.socket:
 def test_kill_does_not_confirm_a_held_upload(cluster: Cluster) -> None:
     tap = start_listener(cluster)
     names = make_names("upload", 500)
-    with open_connection(cluster) as replay, open_connection_from_another_host(cluster) as upload:
+    with open_connection(cluster) as replay, open_connection(cluster) as upload:
         replay.sendall(PCAP_HEADER + build_record("replay", 10**9))
         upload.sendall(PCAP_HEADER + b"".join(build_record(name, 10**9 + 3600) for name in names))
         upload.shutdown(socket.SHUT_WR)
@@ -264,46 +283,10 @@ def test_kill_does_not_confirm_an_upload_whose_end_has_not_arrived(cluster: Clus
             upload.recv(1)
 
 
-def send_live_backlogs(cluster: Cluster, later_packet_count: int) -> list[str]:
-    """Future packet times stand in for a backlog: neither is current. Returns the queries in time order."""
-    tap = start_listener(cluster, "--spool-bytes", 1 << 19)
-    with open_connection(cluster) as earlier, open_connection(cluster) as later:
-        for connection, name in ((earlier, "first"), (later, "second")):
-            connection.sendall(PCAP_HEADER + build_record(name, time_s := int(time.time()) + 1))
-            wait_for_query(cluster, name)
-        tap.send_signal(signal.SIGSTOP)
-        wait_until_stopped(tap.pid)
-        earlier.settimeout(TIMEOUT_S)
-        earlier.sendall(build_padding(time_s + 1000, 300) + build_record("earlier", time_s + 1000))  # Five reads.
-        later.sendall(build_padding(time_s + 2000, later_packet_count) + build_record("later", time_s + 2000))
-    tap.send_signal(signal.SIGCONT)
-    tap.terminate()
-    assert tap.wait(TIMEOUT_S) == 0
-    return ["first", "second", "earlier", "later"]
-
-
-def test_backlogs_of_live_senders_are_read_in_time_order(cluster: Cluster) -> None:
-    check_ordered_delivery(cluster, send_live_backlogs(cluster, later_packet_count=100))
-
-
 def start_listener_on_a_full_file_system(cluster: Cluster, tmp_path: Path) -> tuple[Tap, FileFaults]:
     faults = FileFaults(tmp_path / "fault")
     faults.set_fault("full", "spool-")
     return start_listener(cluster, "--spool-bytes", 1 << 19, env=faults.environment, stderr=subprocess.PIPE), faults
-
-
-def test_full_file_system_does_not_end_the_hold_of_a_later_replay(cluster: Cluster, tmp_path: Path) -> None:
-    tap, faults = start_listener_on_a_full_file_system(cluster, tmp_path)
-    assert tap.stderr is not None
-    with open_connection(cluster) as earlier, open_connection_from_another_host(cluster) as later:
-        earlier.sendall(PCAP_HEADER + build_padding(10**9, 300) + build_record("earlier", 10**9))  # Five reads.
-        assert any(b"as space becomes free" in line for line in tap.stderr)
-        later.sendall(PCAP_HEADER + build_record("later", 10**9 + 3600))
-    time.sleep(3)  # Longer than a connection without input holds another.
-    faults.clear_fault()
-    tap.terminate()
-    assert tap.wait(TIMEOUT_S) == 0
-    check_ordered_delivery(cluster, ["earlier", "later"])
 
 
 def check_kill_resets_upload(tap: Tap, upload: socket.socket, content: bytes) -> None:
@@ -331,7 +314,7 @@ def test_kill_does_not_confirm_compressed_bytes_that_wait_for_the_spool(cluster:
         check_kill_resets_upload(tap, upload, gzip.compress(PCAP_HEADER + build_padding(10**9, 10_000)))
 
 
-def send_upload_during_a_long_replay(cluster: Cluster) -> None:
+def test_upload_during_a_long_replay_is_read_and_splits_no_flow(cluster: Cluster) -> None:
     """Linux discards a closed connection's unsent bytes after four minutes or more without a window."""
     tap = start_listener(cluster)
     with open_connection(cluster) as replay, open_connection(cluster) as upload:
@@ -346,12 +329,8 @@ def send_upload_during_a_long_replay(cluster: Cluster) -> None:
             pytest.fail("the tap has not closed the upload during 150 s of the replay")
         replay.sendall(build_record("replay", 10**9 + offset_s))
     tap.terminate()
-    tap.wait(TIMEOUT_S)
-
-
-def test_upload_is_read_before_its_sender_would_discard_it(cluster: Cluster) -> None:
-    send_upload_during_a_long_replay(cluster)
-    wait_for_query(cluster, "upload")
+    assert tap.wait(TIMEOUT_S) == 0
+    assert len(cluster.read_results(2, "--event-type", "flow")) == 2
 
 
 def test_unaccepted_connections_are_no_quiet_time(cluster: Cluster) -> None:
@@ -389,7 +368,7 @@ def test_live_connection_does_not_interleave_consecutive_uploads(cluster: Cluste
         second.recv(1)
     tap.terminate()
     assert tap.wait(TIMEOUT_S) == 0
-    check_ordered_delivery(cluster, first_names + second_names)
+    assert read_queries_by_stream(cluster, 1)["name"] == first_names + second_names
 
 
 @pytest.mark.parametrize("record_count", [0, 1, 2000], ids=["idle", "slow", "endless"])
@@ -408,23 +387,6 @@ def test_open_connection_does_not_block_a_later_upload(cluster: Cluster, record_
                 first.sendall(records)
                 time.sleep(0.001 if record_count < 2000 else 0)
             assert reply.result() == b""
-
-
-@pytest.mark.parametrize("is_live", [False, True], ids=["other_host", "live"])
-def test_concurrent_sender_does_not_wait_for_an_upload(cluster: Cluster, is_live: bool) -> None:
-    start_listener(cluster)
-    with open_connection(cluster) as first, socket.socket() as second:
-        time_s = round(time.time()) + 1 if is_live else 10**9
-        first.sendall(PCAP_HEADER + build_record("upload", time_s - 19))
-        second.bind((first.getsockname()[0] if is_live else get_address(cluster)[0], 0))
-        second.connect(get_address(cluster))
-        second.sendall(PCAP_HEADER + build_record("concurrent", time_s))
-        second.shutdown(socket.SHUT_WR)
-        for age_s in range(18, 0, -1):
-            first.sendall(build_record("upload", time_s - age_s))
-            if select.select([second], [], [], 0.3)[0]:
-                return
-    pytest.fail("the tap has not closed the second connection while the upload was catching up")
 
 
 def test_upload_waits_for_the_start_of_the_previous_one(cluster: Cluster) -> None:
@@ -461,7 +423,7 @@ def send_unclosed_uploads(cluster: Cluster, stack: ExitStack, interval_s: int = 
 
 
 def test_waits_for_idle_connections_do_not_add_up(cluster: Cluster) -> None:
-    """A timeout of 2 s for each connection would take 78 s."""
+    """A timeout of 5 s for each connection would take 195 s."""
     start_listener(cluster)
     with ExitStack() as stack:
         start_time = time.monotonic()
@@ -479,7 +441,8 @@ def test_signal_takes_the_backlog_of_held_connections(cluster: Cluster, interval
     check_delivery(cluster, names)
 
 
-def is_live_sender_read_during_a_replay(cluster: Cluster, clock_lag_s: int) -> bool:
+@pytest.mark.parametrize("clock_lag_s", [0, 60])
+def test_live_sender_that_connects_during_a_replay_is_not_held(cluster: Cluster, clock_lag_s: int) -> None:
     start_listener(cluster)
     with open_connection(cluster) as replay, open_connection(cluster) as live:
         replay.sendall(PCAP_HEADER + build_record("replay", 10**9))
@@ -490,16 +453,12 @@ def is_live_sender_read_during_a_replay(cluster: Cluster, clock_lag_s: int) -> b
         for offset_s in range(2, 100):
             replay.sendall(build_record("replay", 10**9 + offset_s))
             if select.select([live], [], [], 0.1)[0]:
-                return True
-    return False
+                return
+    pytest.fail("the tap has not closed the live connection during the replay")
 
 
-def test_live_sender_that_connects_during_a_replay_is_not_held(cluster: Cluster) -> None:
-    assert is_live_sender_read_during_a_replay(cluster, clock_lag_s=0)
-
-
-def send_after_an_empty_connection(cluster: Cluster, is_reset: bool) -> int:
-    """Returns the tap's exit code."""
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_empty_connection_is_no_bad_input(cluster: Cluster, is_reset: bool) -> None:
     tap = start_listener(cluster)
     with open_connection(cluster) as connection:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", is_reset, 0))
@@ -507,13 +466,8 @@ def send_after_an_empty_connection(cluster: Cluster, is_reset: bool) -> int:
         connection.sendall(build_capture(["after"]))
     wait_for_query(cluster, "after")
     tap.terminate()
-    exit_code = tap.wait(TIMEOUT_S)
+    assert tap.wait(TIMEOUT_S) == 0
     check_delivery(cluster, ["after"])
-    return exit_code
-
-
-def test_empty_connection_is_no_bad_input(cluster: Cluster) -> None:
-    assert send_after_an_empty_connection(cluster, is_reset=False) == 0
 
 
 @pytest.mark.parametrize("content", [PCAP_HEADER[:1], b"GET / HTTP/1.0\r\n\r\n"])

@@ -241,35 +241,6 @@ def test_preallocated_file_of_a_buffering_writer(cluster: Cluster, directory: Pa
     check_delivery(cluster, names)
 
 
-@pytest.mark.parametrize("is_followed", [False, True])
-@pytest.mark.parametrize("is_pcapng", [False, True])
-def test_file_that_is_overwritten_in_place(
-    cluster: Cluster, directory: Path, is_followed: bool, is_pcapng: bool
-) -> None:
-    """As by `rsync --inplace`, which truncates the file only at the end."""
-    path, names = directory / "ring0", []
-    path.touch()
-    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory) if is_followed else None
-    for cycle, packet_count in enumerate((2000, 2000, 1500)):
-        cycle_names = make_names(f"cycle{cycle}", packet_count)
-        records = [build_record(name, 1_700_000_000 + 60 * cycle, is_pcapng) for name in cycle_names]
-        content = (PCAPNG_HEADER if is_pcapng else PCAP_HEADER) + b"".join(records)
-        with path.open("r+b", buffering=0) as file:
-            for part in range(1, 4):
-                file.write(content[file.tell() : len(content) * part // 3])
-                if tap:
-                    wait_for_query(cluster, cycle_names[packet_count * part // 3 - 100])
-                else:
-                    cluster.run("send", directory, check=False)
-            file.truncate()
-        names += cycle_names
-        wait_for_query(cluster, names[-1]) if tap else cluster.run("send", directory)
-    if tap:
-        tap.terminate()
-        assert tap.wait(TIMEOUT_S) == 0
-    check_delivery(cluster, names)
-
-
 def build_padded_capture(names: list[str], times_s: list[int], padding: bytes) -> bytes:
     packets = [build_record(name)[16:] + padding for name in names]
     records = (struct.pack("<4I", time_s, 0, len(p), len(p)) + p for time_s, p in zip(times_s, packets, strict=True))
@@ -285,19 +256,6 @@ def test_truncated_file_with_an_equal_end_is_sent_whole(cluster: Cluster, direct
         (directory / "ring0").write_bytes(build_padded_capture(names, cycle_times_s, b"padding" * 10))
         cluster.run("send", directory)
     check_delivery(cluster, cycles[0] + cycles[1])
-
-
-def test_writer_in_place_that_pauses_within_the_old_last_packet(cluster: Cluster, directory: Path) -> None:
-    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 11)
-    old_content = build_padded_capture(old_names, [1_700_000_000] * 10, b"o" * 1000)
-    content = build_padded_capture(names, [1_700_000_060] * 11, b"n" * 980)
-    path.write_bytes(old_content)
-    cluster.run("send", directory)
-    for size in (len(old_content) - 700, len(content)):
-        with path.open("r+b") as file:
-            file.write(content[:size])
-        cluster.run("send", directory, check=size == len(content))
-    check_delivery(cluster, old_names + names)
 
 
 def test_file_whose_last_packets_are_out_of_order_is_overwritten_in_place(cluster: Cluster, directory: Path) -> None:
@@ -322,39 +280,9 @@ def test_file_overwritten_in_place_within_a_microsecond(cluster: Cluster, direct
     assert sorted(read_delivery(cluster).counts.elements()) == sorted(old_names + names)
 
 
-def test_in_place_writer_pauses_after_the_last_header(cluster: Cluster, directory: Path) -> None:
-    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 10)
-    path.write_bytes(build_capture(old_names))
-    cluster.run("send", directory)
-    content = PCAP_HEADER + b"".join(build_record(name, 1_700_000_060) for name in names)
-    for size in (len(content) - len(build_record(names[-1])) + 16, len(content)):
-        with path.open("r+b") as file:
-            file.write(content[:size])
-        cluster.run("send", directory, check=False)
-    assert sorted(read_delivery(cluster).counts.elements()) == sorted(old_names + names)
-
-
 def overwrite_in_place(path: Path, content: bytes) -> None:
     with path.open("r+b") as file:
         file.write(content)
-
-
-def pause_within_last_packet(cluster: Cluster, directory: Path) -> list[str]:
-    """Returns the names of both captures. At the pause, the last packet has the name "ned-9"."""
-    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 10)
-    path.write_bytes(build_capture(old_names))
-    cluster.run("send", directory)
-    content = build_padded_capture(names, [1_700_000_060] * 10, b"")
-    for size in (content.index(b"w-9"), len(content)):
-        overwrite_in_place(path, content[:size])
-        cluster.run("send", directory)
-    return old_names + names
-
-
-def test_completed_last_packet_repeats_no_earlier_one(cluster: Cluster, directory: Path) -> None:
-    names = pause_within_last_packet(cluster, directory)
-    counts = read_delivery(cluster).counts
-    assert [counts[name] for name in names] == [1] * len(names)
 
 
 def test_truncated_file_with_the_same_traffic_is_sent_whole(cluster: Cluster, directory: Path) -> None:
@@ -365,49 +293,8 @@ def test_truncated_file_with_the_same_traffic_is_sent_whole(cluster: Cluster, di
     assert read_delivery(cluster).counts == dict.fromkeys(names, 2)
 
 
-def test_ring_that_never_truncates_repeats_nothing_after_clock_steps(cluster: Cluster, directory: Path) -> None:
-    path, sent_names = directory / "ring0", []
-    path.touch()
-    for cycle, (packet_count, time_s) in enumerate([(10, 5000), (8, 9000), (6, 1000), (4, 9060), (10, 9120)]):
-        names = make_names(f"cycle{cycle}", packet_count)
-        overwrite_in_place(path, build_padded_capture(names, [1_700_000_000 + time_s] * packet_count, b""))
-        cluster.run("send", directory, check=packet_count == 10)
-        sent_names += names if packet_count == 10 else names[:-1]
-    check_delivery(cluster, sent_names, dropped_count=3)
-
-
-@pytest.mark.parametrize("is_truncated", [False, True])
-def test_packets_with_the_old_times_are_sent_or_reported(cluster: Cluster, directory: Path, is_truncated: bool) -> None:
-    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 5)
-    path.write_bytes(build_capture(old_names))
-    cluster.run("send", directory)
-    overwrite_in_place(path, build_capture(names))
-    assert cluster.run("send", directory, check=False).returncode == ExitCode.BAD_INPUT
-    if is_truncated:
-        os.truncate(path, len(build_capture(names)))
-    else:
-        names = make_names("next", 10)
-        overwrite_in_place(path, build_capture(names))
-    result = cluster.run("send", directory, check=is_truncated)
-    assert is_truncated or (result.returncode, "at least 1 packets" in result.stderr) == (1, True)
-    check_delivery(cluster, old_names + names, dropped_count=0 if is_truncated else 1)
-
-
 def build_cycle(cycle: int, names: list[str], padding: bytes = b"") -> bytes:
     return build_padded_capture(names, [1_700_000_000 + 1000 * cycle + index for index in range(len(names))], padding)
-
-
-def test_ring_whose_cycles_end_in_the_old_last_packet_repeats_nothing(cluster: Cluster, directory: Path) -> None:
-    path, sent_names = directory / "ring0", [*make_names("cycle0", 9), "x" * 40]
-    path.write_bytes(build_cycle(0, sent_names))
-    cluster.run("send", directory)
-    for cycle in (1, 2, 3):
-        names = make_names(f"cycle{cycle}", 10)
-        for count in (5, 10):
-            overwrite_in_place(path, build_cycle(cycle, names[:count]))
-            cluster.run("send", directory, check=False)
-        sent_names += names[:-1]
-    check_delivery(cluster, sent_names, dropped_count=2)
 
 
 def test_edited_copy_with_the_old_times_and_last_packet_is_sent_whole(cluster: Cluster, directory: Path) -> None:
@@ -427,47 +314,6 @@ def test_preallocated_ring_counts_each_packet_that_it_withholds(cluster: Cluster
     check_delivery(cluster, [name for names in cycles for name in names[:-1]], dropped_count=2)
 
 
-def test_ring_loses_no_cycle_after_a_long_batch_of_earlier_packets(cluster: Cluster, directory: Path) -> None:
-    path, names = directory / "ring0", make_names("new", 1600)
-    path.write_bytes(build_cycle(0, make_names("old", 1700)))
-    cluster.run("send", directory)
-    times_s = [1_700_002_000 + (0 if index == 0 else -1 if index <= 1500 else 1) for index in range(len(names))]
-    overwrite_in_place(path, build_padded_capture(names, times_s, b""))
-    cluster.run("send", directory, check=False)
-    counts = read_delivery(cluster).counts
-    assert [counts[name] for name in names[:-1]] == [1] * (len(names) - 1)
-
-
-def test_withheld_cycle_of_one_packet_is_counted(cluster: Cluster, directory: Path) -> None:
-    cycles = [make_names("cycle0", 10), ["sole"], make_names("cycle2", 10)]
-    (directory / "ring0").touch()
-    for cycle, names in enumerate(cycles):
-        overwrite_in_place(directory / "ring0", build_cycle(cycle, names))
-        cluster.run("send", directory, check=cycle != 1)
-    check_delivery(cluster, cycles[0] + cycles[2], dropped_count=1)
-
-
-def test_pause_before_the_last_block_repeats_no_packet(cluster: Cluster, directory: Path) -> None:
-    cycles = [make_names(f"cycle{cycle}", 10) for cycle in range(2)]
-    (directory / "ring0").touch()
-    for cycle, names in enumerate(cycles):
-        content = PCAPNG_HEADER + b"".join(build_record(name, 1_700_000_000 + cycle, True) for name in names)
-        for statistics in (b"", struct.pack("<6I", 5, 24, 0, 1, cycle, 24)):
-            overwrite_in_place(directory / "ring0", content + statistics)
-            cluster.run("send", directory, check=False)
-    assert read_delivery(cluster).counts == dict.fromkeys(cycles[0] + cycles[1], 1)
-
-
-def test_ring_that_is_first_read_within_a_cycle(cluster: Cluster, directory: Path) -> None:
-    path, names = directory / "ring0", make_names("new", 10)
-    path.write_bytes(build_cycle(0, make_names("old", 10)))
-    for count in (5, 10):
-        overwrite_in_place(path, build_cycle(1, names[:count]))
-        cluster.run("send", directory, check=False)
-    counts = read_delivery(cluster).counts
-    assert [counts[name] for name in names] == [1] * len(names)
-
-
 def test_ring_that_is_first_read_after_a_write_into_an_old_header(cluster: Cluster, directory: Path) -> None:
     path, old_names = directory / "ring0", make_names("old", 10)
     path.write_bytes(build_cycle(0, old_names))
@@ -483,51 +329,6 @@ def test_ring_whose_header_changes_before_its_packets(cluster: Cluster, director
     overwrite_in_place(path, PCAP_HEADER[:16] + (60_000).to_bytes(4, "little"))
     cluster.run("send", directory, check=False)
     assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
-
-
-def test_preallocated_ring_pauses_at_the_old_end(cluster: Cluster, directory: Path) -> None:
-    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 12)
-    path.write_bytes(build_cycle(0, old_names, b"x" * 200).ljust(10_000, b"\0"))
-    cluster.run("send", directory, check=False)
-    # The ninth new record ends within the last old one.
-    for count in (9, 12):
-        overwrite_in_place(path, build_cycle(1, names[:count], b"y" * 207))
-        cluster.run("send", directory, check=False)
-    check_delivery(cluster, old_names + names)
-
-
-def follow_ring_from_within_a_cycle(cluster: Cluster, directory: Path, old_cycle: int) -> list[str]:
-    """Returns the names that the tap could read. The last write is outside the first and last 4,096 bytes."""
-    path, old_names, names = directory / "ring0", make_names("old", 600), make_names("new", 600)
-    path.write_bytes(build_cycle(old_cycle, old_names))
-    overwrite_in_place(path, build_cycle(1, names[:200]))
-    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
-    wait_for_query(cluster, old_names[-1])
-    overwrite_in_place(path, build_cycle(1, names[:401]))
-    tap.terminate()
-    tap.wait(TIMEOUT_S)
-    return old_names[200:] + names[:400]
-
-
-def test_followed_ring_that_is_first_read_within_a_cycle(cluster: Cluster, directory: Path) -> None:
-    names = follow_ring_from_within_a_cycle(cluster, directory, old_cycle=0)
-    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
-
-
-def test_ring_that_is_first_read_after_a_clock_step_loses_nothing(cluster: Cluster, directory: Path) -> None:
-    names = follow_ring_from_within_a_cycle(cluster, directory, old_cycle=2)
-    assert set(names) <= read_delivery(cluster).counts.keys()
-
-
-def test_ring_that_wraps_between_two_runs_loses_nothing(cluster: Cluster, directory: Path) -> None:
-    path, cycles = directory / "ring0", [make_names(f"cycle{cycle}", 10) for cycle in range(3)]
-    path.touch()
-    for cycle, names in enumerate(cycles):
-        overwrite_in_place(path, build_cycle(cycle, names[: 8 - 2 * cycle]))
-        cluster.run("send", directory, check=False)
-        overwrite_in_place(path, build_cycle(cycle, names))
-    cluster.run("send", directory)
-    check_delivery(cluster, [name for names in cycles for name in names])
 
 
 def test_captures_that_are_concatenated_out_of_order_are_sent_once(cluster: Cluster, directory: Path) -> None:
@@ -627,65 +428,6 @@ def test_clock_step_within_a_capture_that_overwrites_a_sent_one(cluster: Cluster
     check_delivery(cluster, old_names + names)
 
 
-@pytest.mark.parametrize("new_packet_count", [5, 20])
-@pytest.mark.parametrize("has_older_rest", [False, True])
-def test_tap_that_is_killed_within_an_unread_rest_repeats_nothing(
-    cluster: Cluster, directory: Path, has_older_rest: bool, new_packet_count: int
-) -> None:
-    """With 20 new packets, the writer overwrites the packet at which the rest began while no tap runs."""
-    path, names, new_names = directory / "ring0", make_names("query", 4000), make_names("new", new_packet_count)
-    old_names = make_names("old", 4100 * has_older_rest)
-    path.write_bytes(build_cycle(0, old_names, bytes(2) + b"x" * 1000))
-    cluster.run("send", directory)
-    for count in (10, len(names)):
-        overwrite_in_place(path, build_cycle(10, names[:count], b"x" * 1000))
-        if count < len(names):
-            cluster.run("send", directory, check=False)
-    overwrite_in_place(path, build_cycle(20, new_names[:5], b"x" * 1002))
-    tap = cluster.start("send", "--spool-bytes", 1 << 20, "--chunk-bytes", 100_000, "--rate-mbit-s", 4, directory)
-    wait_for_query(cluster, names[100])
-    tap.kill()
-    tap.wait()
-    if new_packet_count > 5:
-        overwrite_in_place(path, build_cycle(20, new_names, b"x" * 1002))
-    cluster.run("send", directory, check=False)
-    assert read_delivery(cluster).counts == dict.fromkeys(old_names + names + new_names[:-1], 1)
-
-
-def overwrite_an_unread_cycle(cluster: Cluster, directory: Path, padding: bytes) -> subprocess.CompletedProcess[str]:
-    """Returns the run after a whole cycle. The next one, whose packets get `padding`, has overwritten its start."""
-    path = directory / "ring0"
-    path.write_bytes(build_cycle(0, make_names("old", 10)))
-    cluster.run("send", directory)
-    overwrite_in_place(path, build_cycle(1, make_names("mid", 8)))
-    overwrite_in_place(path, build_cycle(2, make_names("new", 3), padding))
-    return cluster.run("send", directory, check=False)
-
-
-def test_cycle_between_two_runs_is_sent_or_reported(cluster: Cluster, directory: Path) -> None:
-    assert "at least 1 packets" in overwrite_an_unread_cycle(cluster, directory, b"x" * 10).stderr
-    assert read_delivery(cluster).counts["mid-7"] == 1
-
-
-def write_backlog_of_two_writers(directory: Path) -> None:
-    """Each writer has one flow, with a packet every 10 s."""
-    for index in range(4):
-        times_s = [1_700_000_000 + 600 * (index // 2) + 10 * step for step in range(60)]
-        capture = build_padded_capture(make_names(f"file{index}", 60), times_s, b"")
-        path = directory / f"{('lan', 'wan')[index % 2]}-{index // 2}.pcap"
-        path.write_bytes(capture.replace(struct.pack(">2H", 40_000, 53), struct.pack(">2H", 40_000 + index % 2, 53)))
-        os.utime(path, (times_s[-1] + index % 2,) * 2)
-
-
-def test_files_with_overlapping_times_are_reported(cluster: Cluster, directory: Path) -> None:
-    write_backlog_of_two_writers(directory)
-    assert cluster.run("send", directory).stderr.count("overlaps the packet times") == 1
-    for path in directory.glob("wan-*"):
-        path.unlink()
-    assert cluster.run("send", "--stream", "one-writer", directory).stderr == ""
-    assert len(cluster.read_results(1, "--stream", "one-writer", "--event-type", "flow")) == 1
-
-
 def test_wrong_block_length_costs_only_its_own_packet(cluster: Cluster, directory: Path) -> None:
     names = make_names("query", 100)
     blocks = [bytearray(build_record(name, is_pcapng=True)) for name in names]
@@ -728,37 +470,6 @@ def test_growing_file_of_zero_payloads_is_read_once(cluster: Cluster, directory:
     assert count_read_bytes(names[-2]) - start_bytes < len(content) // 2
 
 
-def send_edited_copy(cluster: Cluster, directory: Path, old_bytes: bytes, new_bytes: bytes) -> int:
-    """Returns the exit status of the run that finds the copy, whose inode and size are those of a sent file."""
-    content = build_cycle(0, make_names("query", 200))
-    (directory / "capture").write_bytes(content)
-    cluster.run("send", directory)
-    (directory / "capture").write_bytes(content.replace(old_bytes, new_bytes, 1))
-    return cluster.run("send", directory, check=False).returncode
-
-
-def test_copy_with_an_early_edit_counts_no_drop(cluster: Cluster, directory: Path) -> None:
-    assert send_edited_copy(cluster, directory, b"query-10\0", b"edits-10\0") == 0
-    delivery = read_delivery(cluster)
-    assert (delivery.counts["edits-10"], delivery.dropped_count) == (1, 0)
-
-
-def send_ring_from_within_a_cycle(cluster: Cluster, directory: Path, time_offsets_s: list[int]) -> list[str]:
-    """The first run finds three packets of the new cycle, which has `time_offsets_s`. Returns the readable names."""
-    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 10)
-    path.write_bytes(build_cycle(0, old_names))
-    times_s = [1_700_001_000 + offset_s for offset_s in time_offsets_s]
-    for count in (3, 10):
-        overwrite_in_place(path, build_padded_capture(names[:count], times_s[:count], b""))
-        cluster.run("send", directory, check=False)
-    return old_names[3:] + names
-
-
-def test_ring_that_is_first_read_after_ordered_first_packets(cluster: Cluster, directory: Path) -> None:
-    names = send_ring_from_within_a_cycle(cluster, directory, list(range(10)))
-    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
-
-
 @pytest.mark.parametrize("is_completed", [False, True])
 def test_pauses_within_a_packet_beyond_the_preallocation(cluster: Cluster, directory: Path, is_completed: bool) -> None:
     path, names, markers = directory / "capture", make_names("query", 10), make_names("marker", 3)
@@ -778,21 +489,6 @@ def test_pauses_within_a_packet_beyond_the_preallocation(cluster: Cluster, direc
     tap.terminate()
     assert tap.wait(TIMEOUT_S) == 0
     check_delivery(cluster, names[: 10 if is_completed else 5] + markers, dropped_count=int(not is_completed))
-
-
-def send_ring_after_a_pause(cluster: Cluster, directory: Path, packet_count: int, unwritten_bytes: int) -> list[str]:
-    """The first read finds half of a cycle, except for its last `unwritten_bytes`. Returns the expected names."""
-    path, old_names, names = directory / "ring0", make_names("old", packet_count), make_names("new", packet_count)
-    path.write_bytes(build_cycle(0, old_names, b"x" * 100))
-    overwrite_in_place(path, build_cycle(10, names[: packet_count // 2], b"y" * 100)[: -unwritten_bytes or None])
-    cluster.run("send", directory)
-    overwrite_in_place(path, build_cycle(10, names, b"y" * 100))
-    cluster.run("send", directory, check=False)
-    return old_names[packet_count // 2 :] + names
-
-
-def test_small_ring_that_is_first_read_between_two_packets(cluster: Cluster, directory: Path) -> None:
-    check_delivery(cluster, send_ring_after_a_pause(cluster, directory, packet_count=10, unwritten_bytes=0))
 
 
 def install_released_cursor(directory: Path, *file_names: str) -> tuple[str | Path, ...]:
@@ -851,55 +547,3 @@ def test_removed_file_of_a_released_cursor_is_reported(cluster: Cluster, directo
     assert "may be repeated" not in cluster.run(*arguments).stderr
     counts = read_delivery(cluster, "rotation").counts
     assert counts["part0.1"] == counts["part0.gz"] == 1
-
-
-REST_NAMES = [f"old-{index:04}" for index in range(2000)]
-
-
-def overwrite_unread_rest(directory: Path, packet_count: int) -> list[str]:
-    names = [f"new-{index:04}" for index in range(packet_count)]
-    overwrite_in_place(directory / "ring0", build_cycle(20, names, b"x" * 1000))
-    return names
-
-
-def start_within_an_unread_rest(
-    cluster: Cluster, directory: Path, new_packet_count: int, rate_mbit_s: float
-) -> subprocess.Popen[bytes]:
-    """A run has read 10 of REST_NAMES. The returned tap is sending the other 2 MB, and its spool holds a tenth."""
-    (directory / "ring0").write_bytes(build_cycle(10, REST_NAMES[:10], b"x" * 1000))
-    cluster.run("send", directory)
-    overwrite_in_place(directory / "ring0", build_cycle(10, REST_NAMES, b"x" * 1000))
-    overwrite_unread_rest(directory, new_packet_count)
-    options = "--spool-bytes", 200_000, "--chunk-bytes", 20_000, "--rate-mbit-s", rate_mbit_s
-    tap = cluster.start("send", *options, directory)
-    wait_for_query(cluster, REST_NAMES[20])
-    return tap
-
-
-@pytest.mark.parametrize("new_packet_count", [1, 2, 5])
-def test_new_capture_grows_while_an_unread_rest_is_sent(
-    cluster: Cluster, directory: Path, new_packet_count: int
-) -> None:
-    """With fewer than 4 packets, the growth changes the file's first 4,096 bytes."""
-    tap = start_within_an_unread_rest(cluster, directory, new_packet_count, rate_mbit_s=4)
-    overwrite_unread_rest(directory, new_packet_count + 3)
-    tap.wait(TIMEOUT_S)
-    cluster.run("send", directory, check=False)
-    names = overwrite_unread_rest(directory, len(REST_NAMES) + 1)
-    cluster.run("send", directory)
-    check_delivery(cluster, REST_NAMES + names)
-
-
-def count_repeats_after_a_kill_within_a_rest(cluster: Cluster, directory: Path, new_packet_count: int) -> int:
-    tap = start_within_an_unread_rest(cluster, directory, new_packet_count, rate_mbit_s=0.2)
-    tap.kill()
-    tap.wait()
-    overwrite_unread_rest(directory, new_packet_count + 3)
-    cluster.run("send", directory, check=False)
-    counts = read_delivery(cluster).counts
-    assert REST_NAMES[-1] in counts
-    return counts.total() - len(counts)
-
-
-def test_kill_within_a_rest_whose_read_end_remains(cluster: Cluster, directory: Path) -> None:
-    assert count_repeats_after_a_kill_within_a_rest(cluster, directory, new_packet_count=5) == 0

@@ -8,6 +8,8 @@
 #include <zlib.h>
 #include <zstd.h>
 
+#include "base/files.h"
+#include "tap/overwrite_check.h"
 #include "tests/base/temporary_directory.h"
 
 namespace eagerpipe {
@@ -174,21 +176,11 @@ class OverwrittenFileTest : public CaptureFileTest {
     std::ofstream(path) << cycle;
     const auto file = open_file();
     read_records(*file, cycle.size());
-    return file->compute_tail().value();
+    return file->compute_tail(true).value();
   }
 
-  /// Returns the records before any that the reader calls ambiguous.
-  std::string read_after_pause(const FileTail& tail, const std::string& written) const {
-    std::fstream(path, std::ios::in | std::ios::out) << written;
-    const size_t size = std::filesystem::file_size(path);
-    const auto file = open_file();
-    file->exclude_old_capture(tail, size);
-    std::string records;
-    for (ByteView block; !(block = file->peek_block(size)).empty() && !file->may_have_old_bytes();) {
-      records += to_text(block);
-      file->pass_bytes(block.size());
-    }
-    return records;
+  bool is_in_progress(const FileTail& tail) const {
+    return check_overwrite(*open_file(), tail).state == OverwriteCheck::State::kInProgress;
   }
 
   std::minstd_rand random;
@@ -197,19 +189,23 @@ class OverwrittenFileTest : public CaptureFileTest {
 INSTANTIATE_TEST_SUITE_P(Formats, OverwrittenFileTest, testing::Values(Format::kPcap, Format::kPcapng));
 
 TEST_P(OverwrittenFileTest, NoOldByteIsReadAtAnyPauseOrClockStep) {
-  constexpr size_t kMaxRecordBytes = 80 + 32;
   for (const uint32_t max_bytes : {40, 80}) {
-    for (const uint32_t first_time_us : {10, 96, 103, 107, 200}) {
-      const FileTail tail = write_old_cycle(build_cycle(100, max_bytes));
+    for (const uint32_t first_time_us : {10, 96, 100, 103, 107, 200}) {
+      const std::string old_cycle = build_cycle(100, max_bytes);
+      const FileTail tail = write_old_cycle(old_cycle);
       const std::string cycle = build_cycle(first_time_us, max_bytes);
-      // The first packet's time has changed within 68 bytes.
-      for (size_t size = 68; size <= cycle.size(); ++size) {
+      std::fstream writer(path, std::ios::in | std::ios::out);
+      for (size_t size = 1; size <= cycle.size(); ++size) {
         SCOPED_TRACE(testing::Message() << max_bytes << ", " << first_time_us << " us, " << size << " bytes");
-        const std::string records = read_after_pause(tail, cycle.substr(0, size));
-        ASSERT_TRUE(cycle.starts_with(records));
-        const bool has_old_times = first_time_us == 96 || first_time_us == 103;
-        ASSERT_TRUE(has_old_times || records.size() + 2 * kMaxRecordBytes >= size);
+        writer << cycle[size - 1] << std::flush;
+        const std::string content = read_file(path);
+        // The reader takes final zeros for a preallocation.
+        const std::string written = content.substr(0, content.find_last_not_of('\0') + 1);
+        ASSERT_TRUE(content == old_cycle || cycle.starts_with(written) || is_in_progress(tail));
       }
+      std::filesystem::resize_file(path, cycle.size());
+      writer.close();
+      EXPECT_FALSE(is_in_progress(tail));
     }
   }
 }
@@ -221,11 +217,11 @@ TEST_P(OverwrittenFileTest, TailIsNeverOfALaterContent) {
     const auto file = open_file();
     read_records(*file, cycle.size());
     std::ofstream(path) << later_content;
-    EXPECT_FALSE(file->compute_tail());
+    EXPECT_FALSE(file->compute_tail(true));
   }
 }
 
-TEST_P(OverwrittenFileTest, SearchForNewPacketsDoesNotReadAllOldOnes) {
+TEST_P(OverwrittenFileTest, CheckDoesNotReadAllOldPackets) {
   const auto count_read_bytes = [] {
     std::string name;
     size_t byte_count = 0;
@@ -239,7 +235,8 @@ TEST_P(OverwrittenFileTest, SearchForNewPacketsDoesNotReadAllOldOnes) {
   }
   const FileTail tail = write_old_cycle(old_capture);
   const size_t start_bytes = count_read_bytes();
-  EXPECT_FALSE(read_after_pause(tail, build_cycle(200, 40)).empty());
+  std::fstream(path, std::ios::in | std::ios::out) << build_cycle(200, 40);
+  EXPECT_TRUE(is_in_progress(tail));
   EXPECT_GT(count_read_bytes(), start_bytes);
   EXPECT_LT(count_read_bytes() - start_bytes, old_capture.size() / 10);
 }

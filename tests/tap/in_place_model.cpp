@@ -42,7 +42,7 @@ class InPlaceWriter {
   struct Pause {
     std::string content;
     bool restarts_tap = false;
-    bool is_read_by_released_version = false;
+    bool is_within_cycle = false;
   };
 
   const std::vector<Pause>& get_pauses() const { return pauses_; }
@@ -115,7 +115,7 @@ class InPlaceWriter {
     const bool is_observed = cycle > 0 || !scenario_.starts_within_cycle;
     for (const size_t offset : choose_pause_offsets(record_ends)) {
       content_.replace(0, offset, capture, 0, offset);
-      add_pause(is_observed);
+      add_pause(is_observed, true);
     }
     content_.replace(0, capture.size(), capture);
     const bool is_last = cycle + 1 == kCycleCount;
@@ -123,13 +123,13 @@ class InPlaceWriter {
       content_.resize(capture.size());
       content_.resize(scenario_.is_preallocated && !is_last ? kPreallocatedBytes : capture.size());
     }
-    add_pause((is_observed && scenario_.pauses_after_cycles) || is_last);
+    add_pause((is_observed && scenario_.pauses_after_cycles) || is_last, false);
     previous_cycle_bytes_ = capture.size();
   }
 
-  void add_pause(bool is_observed) {
+  void add_pause(bool is_observed, bool is_within_cycle) {
     if (const bool restarts_tap = random_() % 5 == 0; is_observed) {
-      pauses_.push_back({content_, restarts_tap, scenario_.has_released_ledger && previous_cycle_bytes_ == 0});
+      pauses_.push_back({content_, restarts_tap, is_within_cycle});
     }
   }
 
@@ -172,9 +172,13 @@ class InPlaceModel {
 
  private:
   void write_next_pause() {
-    const std::string& content = writer_.get_pauses()[pause_index_++].content;
-    std::fstream(path_, std::ios::in | std::ios::out) << content;
-    fs::resize_file(path_, content.size());
+    const InPlaceWriter::Pause& pause = writer_.get_pauses()[pause_index_++];
+    file_ = std::fstream(path_, std::ios::in | std::ios::out);
+    file_ << pause.content << std::flush;
+    if (!pause.is_within_cycle) {
+      file_.close();
+    }
+    fs::resize_file(path_, pause.content.size());
     fs::last_write_time(path_, modification_time_ += 1s);
   }
 
@@ -182,7 +186,8 @@ class InPlaceModel {
     const std::vector<ListedFile> listing = list_files(input_directory_.get_path());
     return listing.empty() || std::ranges::any_of(ledger.get_records(), [&](const auto& entry) {
              const FileRecord& record = entry.second;
-             return record.state == FileRecord::State::kPresent && record.is_sent &&
+             const bool is_waiting = record.tail.is_being_overwritten;
+             return record.state == FileRecord::State::kPresent && (record.is_sent || is_waiting) &&
                     record.status.modification_time_ns == listing.front().status.modification_time_ns;
            });
   }
@@ -211,15 +216,7 @@ class InPlaceModel {
     open_directory_input(input_directory_.get_path(), is_followed).read({writer, &ledger, is_stopping, reporter});
     is_stopping = true;
     writer.publish();
-    if (pause_index_ < writer_.get_pauses().size() &&
-        writer_.get_pauses()[pause_index_ - 1].is_read_by_released_version) {
-      for (const auto& [id, record] : ledger.get_records()) {
-        ledger.update_record(id, [](FileRecord& released) { released.tail = {}; });
-      }
-    }
     ledger.commit(writer_state);
-    const std::optional<Error> failure = reporter.get_first_failure();
-    outcome_.is_count_incomplete |= failure && failure->get_exit_code() == ExitCode::kFailure;
     read_spool(spool);
   }
 
@@ -241,6 +238,7 @@ class InPlaceModel {
   TemporaryDirectory input_directory_;
   TemporaryDirectory spool_directory_;
   fs::path path_ = input_directory_.get_path() / "ring0";
+  std::fstream file_;
   fs::file_time_type modification_time_ = fs::file_time_type::clock::now() - 10min;
   size_t pause_index_ = 0;
   CaptureReader reader_;
@@ -277,14 +275,6 @@ std::string InPlaceScenario::describe() const {
       seed, is_pcapng, has_statistics, is_preallocated, truncates, has_one_packet_size, is_large,
       static_cast<int>(packet_end), static_cast<int>(header_change), pauses_within_records, pauses_after_cycles,
       starts_within_cycle, is_followed, static_cast<int>(time_order));
-}
-
-uint64_t InPlaceOutcome::count_silent_losses() const {
-  return is_count_incomplete ? 0 : missing_count - std::min(missing_count, dropped_count);
-}
-
-uint64_t InPlaceOutcome::count_false_drops() const {
-  return dropped_count - std::min(dropped_count, missing_count + unobserved_count);
 }
 
 InPlaceOutcome run_in_place_scenario(const InPlaceScenario& scenario) {

@@ -5,7 +5,8 @@
 
 namespace eagerpipe {
 
-/// A writer that overwrites one file in place with several captures (cycles), and the tap that reads its directory.
+/// A writer that overwrites one file in place with several captures (cycles), and the tap that reads its directory. The
+/// writer closes the file after each cycle.
 struct InPlaceScenario {
   enum class PacketEnd : uint8_t { kRandom, kEqual, kZeros };
   enum class HeaderChange : uint8_t { kNone, kContent, kLength };
@@ -32,8 +33,6 @@ struct InPlaceScenario {
   bool pauses_in_each_cycle = false;
   /// The tap first reads the file during the second cycle.
   bool starts_within_cycle = false;
-  /// Version 0.2.0 has read the first cycle, so the ledger has no FileTail. Not with is_followed, or from `generate`.
-  bool has_released_ledger = false;
   /// The tap runs with --follow, and restarts at some pauses. Otherwise it runs once at each pause.
   bool is_followed = false;
   TimeOrder time_order = TimeOrder::kMonotonic;
@@ -54,11 +53,6 @@ struct InPlaceOutcome {
   /// Overwritten before any pause, and so not delivered.
   uint64_t unobserved_count = 0;
   uint64_t dropped_count = 0;
-  /// Some run has said that dropped_count is a lower bound.
-  bool is_count_incomplete = false;
-
-  uint64_t count_silent_losses() const;
-  uint64_t count_false_drops() const;
 };
 
 /// Runs the tap's directory input on a real file, which changes only while the tap has read all of it.

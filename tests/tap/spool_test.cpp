@@ -9,7 +9,9 @@
 
 #include "base/files.h"
 #include "base/hash.h"
+#include "base/object_bytes.h"
 #include "eagerpipe/serialization.h"
+#include "migration/tap/first_release_spool.h"
 #include "tap/file_ledger.h"
 #include "tests/base/temporary_directory.h"
 
@@ -237,21 +239,38 @@ TEST_F(SpoolTest, LedgerDropsAnIncompleteCommitWhole) {
   EXPECT_EQ(ledger.get_writer_state().end.position.index, 1);
 }
 
-TEST_F(SpoolTest, LedgerContinuesVersion1InTheCurrentVersion) {
-  const Bytes payload = encode(1U, SpoolWriter::State{}, std::string("captures"), std::optional<FileCursor>(),
-                               uint64_t{1}, std::optional(FileRecord{.name = "released"}));
-  Bytes commit = encode(static_cast<uint32_t>(payload.size()), compute_crc32c(payload));
-  append_bytes(commit, payload);
-  write_private_file(directory / "files", to_text(commit));
-  FileLedger ledger(directory);
-  ledger.add_record({.name = "current", .tail = {.file_bytes = 7, .checksum = 8}});
-  ledger.commit({});
-  // Version 0.2.0 refuses a commit of any version but 1.
-  EXPECT_EQ(read_file(directory / "files").substr(commit.size() + 8, 4), to_text(encode(3U)));
-  const FileLedger reloaded(directory);
-  EXPECT_EQ(reloaded.get_record(1).name, "released");
-  EXPECT_EQ(reloaded.get_record(2).tail.file_bytes, 7);
-  EXPECT_EQ(reloaded.get_record(2).tail.checksum, 8);
+TEST_F(SpoolTest, LedgerContinuesTheVersionsOfEarlierReleases) {
+  // An empty fingerprint, and the end of a capture with key 5 in a tail.
+  const std::array<uint32_t, 9> fingerprint{};
+  const std::array<uint64_t, 10> capture_end{5};
+  for (const uint32_t version : {1, 2, 3}) {
+    Bytes payload =
+        encode(version, SpoolWriter::State{}, std::string("captures"), std::optional<FileCursor>(), uint64_t{1}, false,
+               FileRecord::State::kPresent, std::string("earlier"), uint64_t{9}, FileStatus{}, true, true);
+    append_bytes(payload, view_object(fingerprint));
+    append_bytes(payload, view_object(fingerprint));
+    append_bytes(payload, encode(std::string(), false, false, false, uint64_t{3}));
+    if (version >= 2) {
+      append_bytes(payload, encode(uint64_t{6}, RangeChecksum{}));
+      append_bytes(payload, view_object(capture_end));
+      append_bytes(payload, view_object(capture_end));
+      append_bytes(payload, Bytes(1 + (version == 3 ? 5 * 24 : 0)));
+    }
+    Bytes commit = encode(static_cast<uint32_t>(payload.size()), compute_crc32c(payload));
+    append_bytes(commit, payload);
+    write_private_file(directory / "files", to_text(commit));
+    FileLedger ledger(directory);
+    ledger.add_record({.name = "current", .tail = {.file_bytes = 7, .checksum = 8}});
+    ledger.commit({});
+    // The earlier releases refuse a commit of a later version.
+    EXPECT_EQ(read_file(directory / "files").substr(commit.size() + 8, 4), to_text(encode(4U)));
+    const FileLedger reloaded(directory);
+    const FileRecord& earlier = reloaded.get_record(1);
+    EXPECT_EQ(std::tuple(earlier.name, earlier.is_sent, earlier.counted_packet_count), std::tuple("earlier", true, 3));
+    EXPECT_EQ(earlier.tail.key, version >= 2 ? 5 : 0);
+    EXPECT_EQ(reloaded.get_record(2).tail.file_bytes, 7);
+    EXPECT_EQ(reloaded.get_record(2).tail.checksum, 8);
+  }
 }
 
 TEST_F(SpoolTest, LedgerStaysBounded) {

@@ -5,33 +5,16 @@
 #include <filesystem>
 #include <optional>
 
+#include "tap/file_cursor.h"
 #include "tap/spool.h"
 
 namespace eagerpipe {
 
-/// How far a directory was read, with files ordered by modification time and then by name.
-struct FileCursor {
-  static constexpr uint64_t kWholeFile = UINT64_MAX;
-
-  int64_t modification_time_ns = 0;
-  /// Empty if the input was no directory.
-  std::string name;
-  /// In the decompressed content; kWholeFile after its end.
-  uint64_t offset = 0;
-
-  bool is_before(const FileCursor& other) const;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(modification_time_ns, name, offset);
-  }
-};
-
 /// The chunks of one process, read where they are, so that they need no space for a copy.
-class ReleasedRun final : public PendingSource {
+class FirstReleaseRun final : public PendingSource {
  public:
   /// The runs in a stream's `directory`, oldest first.
-  static std::vector<std::unique_ptr<ReleasedRun>> list_runs(const std::filesystem::path& directory);
+  static std::vector<std::unique_ptr<FirstReleaseRun>> list_runs(const std::filesystem::path& directory);
 
   /// The cursor of the last intact chunk that has one.
   std::optional<FileCursor> find_last_cursor();

@@ -1,5 +1,5 @@
 // A segment is a file RUN-NUMBER.spool of records: a RecordPrefix, the encoded metadata, and the chunk's bytes.
-#include "tap/released_spool.h"
+#include "migration/tap/first_release_spool.h"
 
 #include <algorithm>
 #include <cinttypes>
@@ -71,13 +71,7 @@ uint64_t count_damaged_packets(ByteView record) {
 
 }  // namespace
 
-bool FileCursor::is_before(const FileCursor& other) const {
-  // tcpdump numbers its files without leading zeros.
-  return modification_time_ns != other.modification_time_ns ? modification_time_ns < other.modification_time_ns
-                                                            : ::strverscmp(name.c_str(), other.name.c_str()) < 0;
-}
-
-std::vector<std::unique_ptr<ReleasedRun>> ReleasedRun::list_runs(const fs::path& directory) {
+std::vector<std::unique_ptr<FirstReleaseRun>> FirstReleaseRun::list_runs(const fs::path& directory) {
   std::map<uint64_t, std::map<uint64_t, fs::path>> paths_by_run;
   std::error_code ignored;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
@@ -89,9 +83,9 @@ std::vector<std::unique_ptr<ReleasedRun>> ReleasedRun::list_runs(const fs::path&
       paths_by_run[run][number] = entry.path();
     }
   }
-  std::vector<std::unique_ptr<ReleasedRun>> runs;
+  std::vector<std::unique_ptr<FirstReleaseRun>> runs;
   for (const auto& [run_number, paths] : paths_by_run) {
-    ReleasedRun& run = *runs.emplace_back(std::make_unique<ReleasedRun>());
+    FirstReleaseRun& run = *runs.emplace_back(std::make_unique<FirstReleaseRun>());
     for (const auto& [number, path] : paths) {
       run.segments_.push_back({path, run.end_index_, run.end_index_ + fs::file_size(path)});
       run.end_index_ = run.segments_.back().end_index;
@@ -100,7 +94,7 @@ std::vector<std::unique_ptr<ReleasedRun>> ReleasedRun::list_runs(const fs::path&
   return runs;
 }
 
-ByteView ReleasedRun::load_bytes(uint64_t index) {
+ByteView FirstReleaseRun::load_bytes(uint64_t index) {
   const Segment& segment = *std::ranges::upper_bound(segments_, index, {}, &Segment::end_index);
   if (loaded_start_index_ != segment.start_index) {
     loaded_content_ = read_file(segment.path);
@@ -110,7 +104,7 @@ ByteView ReleasedRun::load_bytes(uint64_t index) {
   return to_bytes(loaded_content_).subspan(index - segment.start_index);
 }
 
-std::optional<ReleasedRun::Record> ReleasedRun::read_record(uint64_t index) {
+std::optional<FirstReleaseRun::Record> FirstReleaseRun::read_record(uint64_t index) {
   const ByteView bytes = load_bytes(index);
   const std::optional<RecordPrefix> prefix = parse_prefix(bytes);
   if (!prefix || prefix->chunk_bytes > bytes.size() - sizeof *prefix - prefix->metadata_bytes) {
@@ -132,7 +126,7 @@ std::optional<ReleasedRun::Record> ReleasedRun::read_record(uint64_t index) {
   return record;
 }
 
-InputChunk ReleasedRun::read_gap() {
+InputChunk FirstReleaseRun::read_gap() {
   InputChunk gap{
       .dropped_packet_count = count_damaged_packets(load_bytes(read_index_)), .may_be_accepted = true, .is_gap = true};
   uint64_t index = read_index_;
@@ -147,7 +141,7 @@ InputChunk ReleasedRun::read_gap() {
   return gap;
 }
 
-std::optional<InputChunk> ReleasedRun::read_chunk() {
+std::optional<InputChunk> FirstReleaseRun::read_chunk() {
   if (is_exhausted()) {
     return std::nullopt;
   }
@@ -158,7 +152,7 @@ std::optional<InputChunk> ReleasedRun::read_chunk() {
   return chunk;
 }
 
-std::optional<FileCursor> ReleasedRun::find_last_cursor() {
+std::optional<FileCursor> FirstReleaseRun::find_last_cursor() {
   std::optional<FileCursor> cursor;
   for (auto segment = segments_.rbegin(); segment != segments_.rend() && !cursor; ++segment) {
     for (uint64_t index = segment->start_index; index < segment->end_index;) {
@@ -170,19 +164,19 @@ std::optional<FileCursor> ReleasedRun::find_last_cursor() {
   return cursor && !cursor->name.empty() ? cursor : std::nullopt;
 }
 
-void ReleasedRun::rewind() {
+void FirstReleaseRun::rewind() {
   read_index_ = released_index_;
   read_position_.reset();
 }
 
-void ReleasedRun::release(const InputPosition& position) {
+void FirstReleaseRun::release(const InputPosition& position) {
   released_index_ = std::max(released_index_, position.index);
   for (; !segments_.empty() && segments_.front().end_index <= released_index_; segments_.pop_front()) {
     fs::remove(segments_.front().path);
   }
 }
 
-void ReleasedRun::remove_files() {
+void FirstReleaseRun::remove_files() {
   release({.index = end_index_});
 }
 
@@ -190,7 +184,7 @@ std::optional<FileCursor> recover_released_cursor(const fs::path& directory) {
   const fs::path path = directory / kCursorFileName;
   std::optional<FileCursor> cursor;
   fs::file_time_type write_time;
-  for (const std::unique_ptr<ReleasedRun>& run : ReleasedRun::list_runs(directory)) {
+  for (const std::unique_ptr<FirstReleaseRun>& run : FirstReleaseRun::list_runs(directory)) {
     if (const std::optional<FileCursor> run_cursor = run->find_last_cursor()) {
       cursor = run_cursor;
       write_time = run->get_write_time();

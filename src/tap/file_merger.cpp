@@ -1,0 +1,86 @@
+#include "tap/file_merger.h"
+
+#include "tap/live_input.h"
+
+namespace eagerpipe {
+namespace {
+
+using File = DirectoryIndex::File;
+
+/// Packet times are untrusted, so the sum saturates.
+int64_t add_max_difference(int64_t time_ns) {
+  return std::min(time_ns, INT64_MAX - kMaxPacketTimeDifference.count()) + kMaxPacketTimeDifference.count();
+}
+
+}  // namespace
+
+void FileMerger::set_files(const std::vector<uint64_t>& file_ids) {
+  // A file that is not pending now may grow, and is then not measured again.
+  std::erase_if(progress_by_id_, [this](const auto& entry) { return !index_.is_present(entry.first); });
+  next_times_.clear();
+  for (const uint64_t file_id : file_ids) {
+    if (const File* const file = index_.find_file(file_id); file != nullptr && file->first_time_ns) {
+      next_times_.emplace(get_progress(*file).next_time_ns, file_id);
+    }
+  }
+}
+
+FileMerger::Progress& FileMerger::get_progress(const File& file) {
+  return progress_by_id_.try_emplace(file.record_id, Progress{file.first_time_ns.value_or(0)}).first->second;
+}
+
+FileMerger::Turn FileMerger::plan_turn(File& file, ByteView block) {
+  const uint64_t file_id = index_.get_record(file).file_id;
+  if (!file.first_time_ns || next_times_.erase({get_progress(file).next_time_ns, file_id}) == 0) {
+    return {block.size()};
+  }
+  // Most blocks overlap no file, so each is scanned only if another file is pending.
+  const CaptureScanner& scanner = file.sender->get_scanner();
+  CaptureScanner::TimeSplit split = next_times_.empty() ? CaptureScanner::TimeSplit{block.size(), scanner.get_time_ns()}
+                                                        : scanner.split_after_time(block, INT64_MAX);
+  Turn turn{block.size()};
+  for (auto entry = next_times_.begin();
+       entry != next_times_.end() && add_max_difference(entry->first) < split.time_ns;) {
+    const File* const other = index_.find_file(entry->second);
+    if (other == nullptr || !other->is_pending || !other->first_time_ns ||
+        get_progress(*other).next_time_ns != entry->first) {
+      entry = next_times_.erase(entry);
+    } else if (have_overlap(file, *other)) {
+      split = scanner.split_after_time(block, add_max_difference(entry->first));
+      turn = {split.byte_count, entry->second};
+      break;
+    } else if (!ends_after(file, add_max_difference(*file.first_time_ns))) {
+      break;
+    } else {
+      ++entry;
+    }
+  }
+  Progress& progress = get_progress(file);
+  progress.next_time_ns = split.time_ns;
+  next_times_.emplace(progress.next_time_ns, file_id);
+  return turn;
+}
+
+bool FileMerger::have_overlap(const File& file, const File& other) {
+  const int64_t min_end_time_ns = add_max_difference(std::max(*file.first_time_ns, *other.first_time_ns));
+  // A copy has the same packets, which only one of the two files sends.
+  return index_.get_record(file).seen.get_key() != index_.get_record(other).seen.get_key() &&
+         ends_after(file, min_end_time_ns) && ends_after(other, min_end_time_ns);
+}
+
+bool FileMerger::ends_after(const File& file, int64_t time_ns) {
+  Progress& progress = get_progress(file);
+  if (progress.last_time_ns <= time_ns &&
+      std::exchange(progress.measured_bytes, file.status.size) != file.status.size) {
+    try {
+      if (const std::unique_ptr<CaptureFile> reader = index_.open_reader(file, read_bytes_)) {
+        reader->skip_records(UINT64_MAX, file.status.size);
+        progress.last_time_ns = reader->get_scanner().get_time_ns();
+      }
+    } catch (const FileReadError&) {  // The file's own turn reports it.
+    }
+  }
+  return progress.last_time_ns > time_ns;
+}
+
+}  // namespace eagerpipe
