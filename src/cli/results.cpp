@@ -55,7 +55,7 @@ void run_results(const ResultsOptions& options) {
       connection, {.subscription = {.tenant = tenant, .stream_name = options.stream_name}}, is_endless ? 0s : timeout,
       [&](const ResultHeader& header, std::optional<ByteView> lines) {
         if (lines) {
-          gap_detector.check_result(header);
+          gap_detector.record_result(header);
           print_lines(*lines, filter);
           ended_stream_count += header.is_last ? 1 : 0;
         }

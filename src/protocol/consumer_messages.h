@@ -145,10 +145,24 @@ struct ResultHeader {
   }
 };
 
+/// The sink has deleted the results of a stream before this position.
+struct DeletedPrefix {
+  uint64_t stream_id = 0;
+  uint64_t sequence = 0;
+  uint32_t piece_index = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(stream_id, sequence, piece_index);
+  }
+};
+
 /// Results of the subscription after the reader's position cannot be sent. It precedes every later result of the
 /// partition.
 struct ResultsMissing {
   static constexpr uint8_t kType = 9;
+  /// With so many, the message fits into a channel message.
+  static constexpr size_t kMaxPrefixCount = 150;
 
   enum class Cause : uint8_t {
     /// The sink has deleted the results of `stream.tenant` up to `cursor`, which it had stored by `wall_time_s`.
@@ -179,6 +193,8 @@ struct ResultsMissing {
   /// With `stream.generation`, the position of that name's latest generation whose results are all deleted; both are 0
   /// if the sink remembers none.
   uint64_t next_sequence = 0;
+  /// For kDeleted with a stream name: one for each of its latest generations that the sink remembers.
+  std::vector<DeletedPrefix> deleted_prefixes;
 
   bool advances_cursor() const { return cause != Cause::kLost; }
 
@@ -186,6 +202,7 @@ struct ResultsMissing {
   void serialize(Archive& archive) {
     archive(cause, cursor, committed_index, stream, first_sequence, last_sequence, wall_time_s, origin_id, stream_id,
             is_stream_deleted, next_sequence);
+    serialize_appended(archive, deleted_prefixes);
   }
 };
 

@@ -518,13 +518,16 @@ std::optional<ResultsMissing> ResultPartition::find_next_gap(const std::string& 
   return next;
 }
 
-void ResultPartition::describe_deleted_stream(const std::string& name, ResultsMissing& deletion) const {
+void ResultPartition::describe_deleted_stream(const std::string& tenant, const std::string& name,
+                                              ResultsMissing& deletion) const {
+  std::vector<const SinkStream*> generations;
   std::pair<uint32_t, uint64_t> latest_position;
   deletion.is_stream_deleted = true;
   for (const auto& [stream_id, stream] : streams_) {
-    if (stream.info.name != name || stream.info.tenant != deletion.stream.tenant) {
+    if (stream.info.name != name || (!tenant.empty() && stream.info.tenant != tenant)) {
       continue;
     }
+    generations.push_back(&stream);
     if (stream.retained_bytes > 0) {
       deletion.is_stream_deleted = false;
     } else if (stream.committed != ResultPosition{}) {
@@ -532,6 +535,18 @@ void ResultPartition::describe_deleted_stream(const std::string& name, ResultsMi
     }
   }
   std::tie(deletion.stream.generation, deletion.next_sequence) = latest_position;
+  std::ranges::sort(generations, std::greater(), [](const SinkStream* stream) { return stream->info.generation; });
+  generations.resize(std::min(generations.size(), ResultsMissing::kMaxPrefixCount));
+  for (const SinkStream* stream : generations) {
+    DeletedPrefix& prefix = deletion.deleted_prefixes.emplace_back(
+        DeletedPrefix{stream->id, stream->committed.sequence, stream->committed.piece_index});
+    if (stream->retained_bytes > 0 && stream->results != nullptr) {
+      const Records& records = stream->results->records;
+      const auto first =
+          std::ranges::find(find_after(records, deletion.cursor.index), records.end(), stream, &ResultRecord::stream);
+      prefix = first == records.end() ? prefix : DeletedPrefix{stream->id, first->sequence, first->piece_index};
+    }
+  }
 }
 
 bool ResultPartition::is_rolled_back(const std::string& tenant, EntryIndex index) const {

@@ -160,7 +160,8 @@ class ResultPartition : public WaitListHook<> {
   /// The deletion or recovery with the lowest cursor after `index`.
   std::optional<ResultsMissing> find_next_gap(const std::string& tenant, EntryIndex index) const;
   /// Adds what a reader of the streams with `name` needs to tell whether `deletion` has taken any of their results.
-  void describe_deleted_stream(const std::string& name, ResultsMissing& deletion) const;
+  /// `tenant` is empty for all.
+  void describe_deleted_stream(const std::string& tenant, const std::string& name, ResultsMissing& deletion) const;
   /// Whether `index` is one that the partition has skipped at a start from its disks. A reader with that cursor has had
   /// results that those disks lack, as after a restore from a backup, and may lack some with lower indexes.
   bool is_rolled_back(const std::string& tenant, EntryIndex index) const;

@@ -450,9 +450,9 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultParti
     missing = partition.find_lost_results(*result);
   }
   if (missing) {
-    if (missing->cause == ResultsMissing::Cause::kDeleted && !request_.stream_name.empty() &&
-        !missing->stream.tenant.empty()) {
-      partition.describe_deleted_stream(request_.stream_name, *missing);
+    if (missing->cause == ResultsMissing::Cause::kDeleted && !request_.stream_name.empty()) {
+      const std::string& tenant = missing->stream.tenant.empty() ? request_.tenant : missing->stream.tenant;
+      partition.describe_deleted_stream(tenant, request_.stream_name, *missing);
     }
     missing->committed_index = partition.get_cursor(request_.consumer_id);
     transfer->missing = std::make_unique<ResultsMissing>(std::move(*missing));

@@ -253,8 +253,8 @@ TEST_F(MissingResultsTest, ReaderOfOneStreamNoticesTheDeletionOfItsLastResults) 
   route.send_result({.sequence = 1, .is_last = true}, "1\n");
   const std::vector<ResultHeader> headers = consume_results();
   ASSERT_EQ(headers.size(), 2);
-  paused_detector.check_result(headers[0]);
-  std::ranges::for_each(headers, [&](const ResultHeader& header) { complete_detector.check_result(header); });
+  paused_detector.record_result(headers[0]);
+  std::ranges::for_each(headers, [&](const ResultHeader& header) { complete_detector.record_result(header); });
   delete_committed_results();
   EXPECT_THROW(check_deletion(early_detector, "1"), Error);
   EXPECT_NO_THROW(check_deletion(early_detector, "other"));
@@ -286,17 +286,44 @@ TEST_F(MissingResultsTest, ReaderOfOneStreamNoticesADeletedGenerationBeforeAReta
   const RecordingReader& reader = read_retained_results({.subscription = {0, "acme", "site"}});
   const auto resume_read = [&](GapDetector detector) {
     detector.check_missing_results(reader.missing_results.at(0), true);
-    detector.check_result(reader.headers.at(0));
+    detector.record_result(reader.headers.at(0));
   };
   GapDetector detector(true);
   EXPECT_THROW(resume_read(detector), Error);
-  detector.check_result(headers[0]);
+  detector.record_result(headers[0]);
   EXPECT_THROW(resume_read(detector), Error);
-  detector.check_result(headers[1]);
+  detector.record_result(headers[1]);
   EXPECT_NO_THROW(resume_read(detector));
   GapDetector late_detector(true);
   late_detector.check_missing_results(reader.missing_results.at(0), false);
   EXPECT_NO_THROW(resume_read(late_detector));
+}
+
+TEST_F(MissingResultsTest, ReaderOfOneStreamNoticesADeletionAmongInterleavedGenerations) {
+  std::vector<ScriptedRoute*> routes;
+  for (uint32_t generation = 0; generation < 2; ++generation) {
+    RouteOpen open = describe_route(generation + 1);
+    open.stream = {"acme", "site", generation};
+    routes.push_back(&open_route(open));
+  }
+  const auto store_result = [&](uint32_t generation, uint64_t sequence, bool is_last) {
+    routes[generation]->send_result({.sequence = sequence, .is_last = is_last}, "0\n");
+    ASSERT_TRUE(wait_until([&] { return routes[generation]->progress.committed_count == sequence + 1; }));
+  };
+  store_result(0, 0, false);
+  store_result(1, 0, false);
+  store_result(0, 1, true);
+  const std::vector<ResultHeader> headers = consume_results();
+  ASSERT_EQ(headers.size(), 3);
+  delete_committed_results();
+  store_result(1, 1, true);
+  const ResultsMissing deletion = read_retained_results({.subscription = {0, "acme", "site"}}).missing_results.at(0);
+  GapDetector detector(true);
+  for (const ResultHeader& header : headers) {
+    EXPECT_THROW(detector.check_missing_results(deletion, true), Error);
+    detector.record_result(header);
+  }
+  EXPECT_NO_THROW(detector.check_missing_results(deletion, true));
 }
 
 TEST_F(MissingResultsTest, DeletionOfAnotherTenantHidesNoRestore) {
