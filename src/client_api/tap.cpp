@@ -3,13 +3,13 @@
 
 #include <fmt/format.h>
 
+#include "capture/capture_scanner.h"
 #include "client/stall_monitor.h"
 #include "client/stream_checksum.h"
 #include "client/tap_client.h"
 #include "client_api/background_loop.h"
 #include "client_api/clamp_duration.h"
 #include "eagerpipe/client.h"
-#include "tap/capture_scanner.h"
 #include "tap/send_job.h"
 
 namespace eagerpipe {

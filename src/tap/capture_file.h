@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "capture/capture_scanner.h"
 #include "capture/input_reader.h"
 #include "capture/record_filter.h"
-#include "tap/capture_scanner.h"
 #include "tap/content_reader.h"
 #include "tap/file_tail.h"
 #include "tap/fingerprint.h"

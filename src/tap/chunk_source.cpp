@@ -1,7 +1,7 @@
 #include "tap/chunk_source.h"
 
+#include "capture/capture_scanner.h"
 #include "client/stream_checksum.h"
-#include "tap/capture_scanner.h"
 
 namespace eagerpipe {
 

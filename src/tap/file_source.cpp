@@ -8,10 +8,10 @@
 #include <sys/stat.h>
 
 #include "base/error.h"
+#include "capture/capture_scanner.h"
 #include "capture/chunk_cutter.h"
 #include "capture/input_reader.h"
 #include "client/stream_checksum.h"
-#include "tap/capture_scanner.h"
 #include "tap/content_reader.h"
 
 namespace eagerpipe {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "tap/capture_scanner.h"
+#include "capture/capture_scanner.h"
 
 namespace eagerpipe {
 namespace {
@@ -299,8 +299,8 @@ PrefixVerifier::Verdict PrefixVerifier::finish() const {
   if (has_ledger_history()) {
     return is_ledger_stale() && sent_end_.offset > match_.position.offset ? Verdict::kShorter : Verdict::kSendRest;
   }
-  if (is_overtaken()) {
-    return Verdict::kOvertaken;
+  if (is_spool_behind_cluster()) {
+    return Verdict::kSpoolBehindCluster;
   }
   const auto has_candidate = [this](const auto& predicate) {
     return std::ranges::any_of(candidates_, [&](const auto& entry) { return predicate(generations_[entry.second]); });
@@ -339,7 +339,7 @@ bool PrefixVerifier::depends_on_pending_abort(Verdict verdict) const {
           }));
 }
 
-bool PrefixVerifier::is_overtaken() const {
+bool PrefixVerifier::is_spool_behind_cluster() const {
   const auto latest = std::find_if(generations_.rbegin(), generations_.rend(), [](const Generation& generation) {
     return !generation.is_excluded && generation.position.byte_count > 0;
   });

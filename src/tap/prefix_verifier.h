@@ -37,7 +37,7 @@ class PrefixVerifier {
     /// The input starts like a generation and ends before it. No checksum can tell whether they differ in between.
     kShorter,
     /// As kShorter, but the generation got its bytes from this spool, whose end a power loss or a restore has removed.
-    kOvertaken,
+    kSpoolBehindCluster,
   };
 
   /// The longest accepted prefix.
@@ -145,7 +145,7 @@ class PrefixVerifier {
     Continuation advance_to(const InputChunk& fragment, uint64_t end_offset) const;
   };
 
-  bool is_overtaken() const;
+  bool is_spool_behind_cluster() const;
   /// The input's offset from which a matched generation may have lost chunks of it.
   std::optional<uint64_t> find_loss_offset(const Generation& generation) const;
   /// It continues an input whose previous generation a recovery has lost.

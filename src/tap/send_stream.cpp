@@ -9,8 +9,6 @@
 namespace eagerpipe {
 namespace {
 
-using Outcome = InputSender::Outcome;
-
 /// Ingress may refuse every attempt at once, as for a lost partition.
 constexpr Duration kInterruptionRetryDelay = 200ms;
 constexpr Duration kReadRetryDelay = 1s;
@@ -136,27 +134,27 @@ void SendStream::check_ledger(SendSession& session) {
 }
 
 void SendStream::check_pending_source(SendSession& session, PendingSource& spool) {
-  InputSender::Options options = create_check_options(spool);
+  SenderOptions options = create_check_options(spool);
   options.defer_loss = [this, position = spool.get_released_position()](const std::string& loss, const Error& failure) {
     Reporter::print_notice(loss + "; it stays lost unless this input repeats the previous tap's");
     deferred_losses_.push_back({position, failure});
   };
-  options.handle_end = [this](Outcome outcome, const std::optional<Error>& failure) {
+  options.handle_end = [this](SendOutcome outcome, const std::optional<Error>& failure) {
     sender_end_ = {outcome, failure, !failure};
     context_.schedule(*this);
   };
   sender_ = std::make_unique<InputSender>(session.client, session.scheduler, spool, std::move(options));
 }
 
-InputSender::Options SendStream::create_check_options(const PendingSource& spool) {
+SenderOptions SendStream::create_check_options(const PendingSource& spool) {
   const std::string alternate_name = input_.has_default_name ? store_.load_alternate_name() : "";
   sender_name_ = alternate_name.empty() ? input_.stream_name : alternate_name;
-  InputSender::Options options = create_options(sender_name_, &spool);
+  SenderOptions options = create_options(sender_name_, &spool);
   options.only_compares = options.is_source_of_name = is_comparing_ = true;
   return options;
 }
 
-InputSender::Options SendStream::create_options(const std::string& name, const PendingSource* spool) {
+SenderOptions SendStream::create_options(const std::string& name, const PendingSource* spool) {
   const bool is_directory = spool != nullptr && spool->has_ledger();
   return {.stream = {context_.location.tenant, name},
           .max_bytes_per_s = context_.settings.max_bytes_per_s,
@@ -172,11 +170,11 @@ InputSender::Options SendStream::create_options(const std::string& name, const P
                               [&](const DeferredLoss& loss) { return chunk.has_position(loss.position); });
               },
           .handle_end =
-              [this](Outcome outcome, const std::optional<Error>& failure) {
+              [this](SendOutcome outcome, const std::optional<Error>& failure) {
                 sender_end_ = {outcome, failure};
-                if (outcome == Outcome::kNameInUse) {
+                if (outcome == SendOutcome::kNameInUse) {
                   earlier_match_ = sender_->get_longest_match();
-                } else if (outcome == Outcome::kSent && dry_run_ != nullptr) {
+                } else if (outcome == SendOutcome::kSent && dry_run_ != nullptr) {
                   dry_run_results_by_name_[sender_name_] = sender_->get_dry_run_result();
                 }
                 context_.schedule(*this);
@@ -191,7 +189,7 @@ void SendStream::start_sender(SendSession& session, PendingSource* spool) {
   const bool uses_alternate_name = is_live && input_.has_default_name;
   is_comparing_ = !alternate_name.empty() && !earlier_match_ && (!is_live || !spool->has_acceptance());
   sender_name_ = !alternate_name.empty() && uses_alternate_name != is_comparing_ ? alternate_name : input_.stream_name;
-  InputSender::Options options = create_options(sender_name_, spool);
+  SenderOptions options = create_options(sender_name_, spool);
   options.only_compares = is_comparing_;
   options.is_source_of_name = !is_comparing_;
   has_sent_input_ |= thread_ != nullptr && spool == &thread_->get_spool();
@@ -208,11 +206,11 @@ void SendStream::start_sender(SendSession& session, PendingSource* spool) {
 void SendStream::continue_dry_run(SendSession& session) {
   Spool& spool = dry_run_->get_spool();
   if (auto& result = dry_run_results_by_name_[sender_name_]; result || spool.is_drained()) {
-    result = result.value_or(InputSender::DryRunResult{});
+    result = result.value_or(DryRunResult{});
     dry_run_.reset();
     start_next_sender(session);
   } else if (spool.has_published_fragments()) {
-    InputSender::Options options = create_options(sender_name_, &spool);
+    SenderOptions options = create_options(sender_name_, &spool);
     options.only_compares = options.is_dry_run = true;
     sender_ = std::make_unique<InputSender>(session.client, session.scheduler, spool, std::move(options));
   }
@@ -222,21 +220,21 @@ void SendStream::handle_sender_end(const SenderEnd& sender_end, const ClusterMap
   const std::string previous_interruption = std::exchange(interruption_, {});
   if (sender_end.is_pending_source_checked) {
     store_.remove_pending_source();
-  } else if (sender_end.outcome == Outcome::kNameInUse) {
+  } else if (sender_end.outcome == SendOutcome::kNameInUse) {
     if (!is_comparing_) {
       change_name();
     }
-  } else if (sender_end.outcome == Outcome::kNeedsDryRun) {
+  } else if (sender_end.outcome == SendOutcome::kNeedsDryRun) {
     dry_run_ = std::make_unique<DryRun>(input_.path, thread_->get_ledger(), thread_->get_spool(), input_.stream_name,
                                         [this] { context_.schedule(*this); });
-  } else if (sender_end.outcome == Outcome::kUnreadable && is_input_running() && !context_.is_stopping &&
+  } else if (sender_end.outcome == SendOutcome::kUnreadable && is_input_running() && !context_.is_stopping &&
              input_.live_input->kind != LiveInput::Kind::kDirectory) {
     interruption_ = sender_end.failure->what();
     retry_time_ = now + kReadRetryDelay;
     if (interruption_ != previous_interruption) {
       Reporter::print_notice("waiting: " + interruption_);
     }
-  } else if (sender_end.outcome == Outcome::kInterrupted && input_.live_input) {
+  } else if (sender_end.outcome == SendOutcome::kInterrupted && input_.live_input) {
     // The input cannot be repeated, so it continues.
     const Error& failure = *sender_end.failure;
     interruption_ = failure.what();

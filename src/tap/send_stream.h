@@ -87,7 +87,7 @@ class SendStream {
 
  private:
   struct SenderEnd {
-    InputSender::Outcome outcome;
+    SendOutcome outcome;
     std::optional<Error> failure;
     /// check_pending_source has got its answer.
     bool is_pending_source_checked = false;
@@ -107,8 +107,8 @@ class SendStream {
   /// Asks the same for the drained spool of a killed tap, and then deletes that.
   void check_pending_source(SendSession& session, PendingSource& spool);
   /// For a sender that only compares the released position of `spool`, which is drained.
-  InputSender::Options create_check_options(const PendingSource& spool);
-  InputSender::Options create_options(const std::string& name, const PendingSource* spool);
+  SenderOptions create_check_options(const PendingSource& spool);
+  SenderOptions create_options(const std::string& name, const PendingSource* spool);
   void continue_dry_run(SendSession& session);
   void handle_sender_end(const SenderEnd& end, const ClusterMap& map, TimePoint now);
   void change_name();
@@ -121,7 +121,7 @@ class SendStream {
   std::unique_ptr<InputThread> thread_;
   std::unique_ptr<FileSource> file_;
   std::unique_ptr<DryRun> dry_run_;
-  std::map<std::string, std::optional<InputSender::DryRunResult>> dry_run_results_by_name_;
+  std::map<std::string, std::optional<DryRunResult>> dry_run_results_by_name_;
   std::unique_ptr<InputSender> sender_;
   /// The stream name of the last sender.
   std::string sender_name_;

@@ -13,9 +13,9 @@
 #include <sys/ioctl.h>
 
 #include "base/error.h"
+#include "capture/capture_scanner.h"
 #include "capture/input_reader.h"
 #include "runtime/socket_options.h"
-#include "tap/capture_scanner.h"
 
 namespace eagerpipe {
 namespace {

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/time.h"
-#include "tap/capture_scanner.h"
+#include "capture/capture_scanner.h"
 #include "tap/spool.h"
 
 namespace eagerpipe {

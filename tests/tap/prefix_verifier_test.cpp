@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "capture/capture_scanner.h"
 #include "capture/chunk_cutter.h"
-#include "tap/capture_scanner.h"
 #include "traffic/traffic_generator.h"
 #include "transport/link.h"
 

@@ -11,9 +11,9 @@
 
 #include "base/files.h"
 #include "base/hash.h"
+#include "capture/capture_scanner.h"
 #include "client/stream_checksum.h"
 #include "eagerpipe/serialization.h"
-#include "tap/capture_scanner.h"
 
 namespace eagerpipe {
 namespace {

@@ -1,4 +1,4 @@
-#include "tap/capture_scanner.h"
+#include "capture/capture_scanner.h"
 
 #include "base/hash.h"
 

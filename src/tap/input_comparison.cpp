@@ -1,0 +1,190 @@
+#include "tap/input_comparison.h"
+
+#include "tap/reporter.h"
+
+namespace eagerpipe {
+namespace {
+
+using Result = InputComparison::Result;
+using Verdict = PrefixVerifier::Verdict;
+
+constexpr std::string_view kShorterCause = "the input starts like an earlier generation, but is shorter";
+constexpr std::string_view kShorterAdvice = "it is not sent; if it differs, use another --stream";
+
+}  // namespace
+
+PrefixVerifier create_verifier(const SenderOptions& options, const StreamOpened& opened) {
+  return {opened.generations, [&options](uint32_t generation) { return options.hint_store.load_hints(generation); },
+          options.is_directory, opened.input_mappings, opened.pending_aborts};
+}
+
+InputComparison::InputComparison(const SenderOptions& options, ChunkSource& source, const StreamOpened& opened,
+                                 bool is_renaming)
+    : options_(options),
+      source_(source),
+      verifier_(create_verifier(options, opened)),
+      generation_(opened.generation),
+      has_chunks_(opened.position.next_sequence > 0),
+      is_renaming_(is_renaming) {}
+
+Result InputComparison::add_fragment(const InputChunk& fragment) {
+  verified_position_ = fragment.end;
+  data_end_ = fragment.is_gap && fragment.start.offset == fragment.end.offset ? fragment.start : fragment.end;
+  const Verdict verdict = verifier_.add_fragment(fragment);
+  const bool is_listing_compared = options_.is_directory && source_.is_rest_new();
+  return apply_verdict(verdict == Verdict::kUndecided && is_listing_compared ? verifier_.finish() : verdict);
+}
+
+Result InputComparison::handle_idle_source(bool is_full) {
+  const bool is_rest_new = verifier_.has_fragment() && source_.is_rest_new();
+  const bool may_leave =
+      is_renaming_ && !options_.is_directory && verified_position_.packet_count > 0 && !verifier_.has_equal_packet();
+  if (source_.is_exhausted() || !verifier_.needs_input() || (is_rest_new && options_.is_directory)) {
+    return apply_verdict(verifier_.finish());
+  }
+  if (may_leave || (is_rest_new && verifier_.needs_head())) {
+    return apply_verdict(Verdict::kSendRest);
+  }
+  if (is_full && verified_position_.offset >= kStreamHeadBytes) {  // Less fills only a full file system.
+    return handle_full_source();
+  }
+  return Result::kUndecided;
+}
+
+Result InputComparison::handle_full_source() {
+  const std::optional<DryRunResult>& result = options_.dry_run_result;
+  if (verifier_.has_pending_abort() && verifier_.has_equal_packet()) {
+    return Result::kAwaitsAborts;
+  }
+  // A pipe cannot be read again. A directory can, so none of its files is discarded before it is compared.
+  if (options_.is_dry_run || (options_.is_directory ? result && verified_position_.offset <= result->accepted_offset
+                                                    : verifier_.has_equal_packet())) {
+    source_.release(verified_position_);
+    discarded_position_ = verified_position_;
+    return Result::kUndecided;
+  }
+  if (options_.is_directory && !result) {
+    return Result::kNeedsDryRun;
+  }
+  if (verifier_.has_ledger_history()) {
+    return apply_verdict(verifier_.finish());
+  }
+  if (result && result->is_shorter) {
+    throw Error(ExitCode::kBadInput, options_.describe(fmt::format("{}; {}", kShorterCause, kShorterAdvice)));
+  }
+  return apply_verdict(Verdict::kSendRest);
+}
+
+Result InputComparison::apply_verdict(Verdict verdict) {
+  if (verifier_.depends_on_pending_abort(verdict)) {
+    return Result::kAwaitsAborts;
+  }
+  // A verification that starts again needs the input's start, to find a part that the abort has discarded.
+  if (verdict == Verdict::kUndecided && verifier_.has_pending_abort()) {
+    return Result::kUndecided;
+  }
+  const PrefixVerifier::Match& match = verifier_.get_match();
+  // A short input stays until its verdict, because after a crash its start gives the offsets of later generations.
+  if (verdict == Verdict::kSendRest || verified_position_.offset >= kStreamHeadBytes) {
+    source_.release(match.position);
+  }
+  if (verdict == Verdict::kUndecided) {
+    return Result::kUndecided;
+  }
+  if (options_.is_dry_run) {
+    return Result::kNothingToSend;
+  }
+  report_incomplete_generation();
+  if (verdict == Verdict::kSpoolBehindCluster) {
+    skip_spool_behind_cluster();
+  } else if (verdict != Verdict::kSendRest) {
+    verdict == Verdict::kShorter ? withhold_input() : source_.release(verified_position_);
+    return Result::kNothingToSend;
+  }
+  if (verdict == Verdict::kSendRest && !is_renaming_) {
+    report_uncertainty();
+  }
+  return Result::kSendRest;
+}
+
+void InputComparison::report_incomplete_generation() {
+  if (const std::optional<uint32_t> generation =
+          verifier_.find_incomplete_generation(options_.earlier_match.record_offset)) {
+    options_.report_failure(
+        {ExitCode::kUnavailable,
+         options_.describe(fmt::format("generation {} lacks a part of this input, which was lost and is not "
+                                       "sent again, because the cluster has what follows it; {}",
+                                       *generation, kLostDataAdvice))});
+  }
+}
+
+void InputComparison::withhold_input() {
+  const std::string cause =
+      options_.describe(verifier_.is_ledger_stale()
+                            ? "the spool is older than the cluster's stream, which may have its unacknowledged packets"
+                            : kShorterCause);
+  if (!options_.is_live) {
+    options_.report_failure({ExitCode::kBadInput, fmt::format("{}; {}", cause, kShorterAdvice)});
+    return;
+  }
+  if (const uint64_t count = count_discarded_packets()) {
+    options_.report_failure({ExitCode::kBadInput, fmt::format("{}; its first {} packets exceeded --spool-bytes and are "
+                                                              "not kept; if it differs, use another --stream",
+                                                              cause, count)});
+  }
+  const InputPosition& end = verifier_.get_uncompared_end();
+  if (const std::string path = options_.uncompared_inputs.save_input(source_, end, true); !path.empty()) {
+    Reporter::print_notice(fmt::format("{}; what cannot be compared is kept in {}", cause, path));
+  }
+  source_.release(end);
+}
+
+void InputComparison::skip_spool_behind_cluster() {
+  if (const std::string path = options_.uncompared_inputs.save_input(source_, data_end_, false); !path.empty()) {
+    Reporter::print_notice(
+        options_.describe(fmt::format("the cluster has more of the previous tap's input than its spool, as "
+                                      "after a power loss; the spool is not sent again, and is kept in {}",
+                                      path)));
+  }
+  source_.release(data_end_);
+}
+
+uint64_t InputComparison::count_discarded_packets() const {
+  const InputPosition& matched = verifier_.get_match().position;
+  return discarded_position_.index > matched.index ? discarded_position_.packet_count - matched.packet_count : 0;
+}
+
+void InputComparison::report_uncertainty() {
+  if (const uint64_t count = count_discarded_packets()) {
+    dropped_count_ = count;
+    options_.report_failure(
+        {ExitCode::kBadInput,
+         options_.describe(fmt::format("the input starts like an earlier generation and then differs, but its "
+                                       "start exceeded --spool-bytes; {} packets are dropped; send it as a "
+                                       "file or with another --stream",
+                                       dropped_count_))});
+  }
+  if (options_.may_lack_ledger && !verifier_.has_ledger_history() && verifier_.get_match().generation != generation_ &&
+      has_chunks_) {
+    Reporter::print_notice(
+        options_.describe("the name has earlier generations, but --spool-directory has no ledger of them; "
+                          "any file that they already have is repeated"));
+  }
+  if (verifier_.is_ledger_stale()) {
+    Reporter::print_notice(options_.describe(
+        "the ledger in --spool-directory is older than the cluster's stream, whose later bytes do not match "
+        "the files that the ledger lacks; those are sent, and any that the cluster already has is repeated"));
+  } else if (verifier_.is_position_unknown() && source_.is_released_position_guessed()) {
+    options_.report_failure(
+        {ExitCode::kFailure,
+         options_.describe(fmt::format("the spool has lost its file `progress`, and no generation ends in it; "
+                                       "up to {} earlier packets may be neither sent nor counted",
+                                       source_.get_released_position().packet_count))});
+  } else if (verifier_.is_position_unknown()) {
+    Reporter::print_notice(
+        options_.describe("no generation of this name ends in the spool, so the spool is sent from its last "
+                          "acknowledged chunk; chunks that were in flight then may be repeated"));
+  }
+}
+
+}  // namespace eagerpipe

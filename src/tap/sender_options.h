@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "tap/prefix_verifier.h"
+#include "tap/uncompared_inputs.h"
+
+namespace eagerpipe {
+
+inline constexpr std::string_view kLostDataAdvice = "to deliver it, send the input with another --stream";
+
+enum class SendOutcome : uint8_t {
+  kSent,
+  kFailed,
+  /// The generation ended early. Another sender can continue with the source.
+  kInterrupted,
+  /// A read of the source has failed. Another sender can try again.
+  kUnreadable,
+  /// Another tap keeps sending the name, or `only_compares` is set. Another sender can continue with the source,
+  /// under another name.
+  kNameInUse,
+  /// A directory's comparison needs more than its spool holds. Another sender can continue with a DryRunResult.
+  kNeedsDryRun,
+};
+
+struct DryRunResult {
+  /// The generations have the input up to this offset.
+  uint64_t accepted_offset = 0;
+  /// The input has ended before a generation that may have the rest too.
+  bool is_shorter = true;
+};
+
+struct SenderOptions {
+  StreamInfo stream;
+  /// 0 for no limit.
+  double max_bytes_per_s = 0;
+  /// The source is no regular file.
+  bool is_live = false;
+  /// The source is the spool of a directory.
+  bool is_directory = false;
+  /// Only its ledger says which files the earlier generations have.
+  bool may_lack_ledger = false;
+  /// Permits kNameInUse; otherwise the sender waits for the other tap.
+  bool may_change_name = false;
+  /// The sender opens no stream. It only releases what the name's generations have.
+  bool only_compares = false;
+  /// What the source has released went to this name.
+  bool is_source_of_name = false;
+  /// PendingSource::has_acceptance, and this host has no other name. So a tap has tried to save its LastGeneration.
+  bool has_acceptance = false;
+  /// Needs `only_compares`. The source may be discarded, and kSent means that InputComparison::get_dry_run_result is
+  /// valid.
+  bool is_dry_run = false;
+  std::optional<DryRunResult> dry_run_result;
+  /// What another name has accepted of the source.
+  PrefixVerifier::Match earlier_match;
+  GenerationHintStore hint_store;
+  UncomparedInputs& uncompared_inputs;
+  /// The sender continues after it.
+  std::function<void(const Error& failure)> report_failure;
+  /// If set, it replaces report_failure for a loss of what the source has released. `loss` names the generation.
+  std::function<void(const std::string& loss, const Error& failure)> defer_loss;
+  /// Follows each read of the source.
+  std::function<void(const InputChunk& chunk)> handle_read;
+  /// Called once; `failure` is set with kFailed and kInterrupted. It must not destroy the sender.
+  std::function<void(SendOutcome outcome, const std::optional<Error>& failure)> handle_end;
+
+  /// Puts the stream's name before `message`.
+  std::string describe(std::string_view message) const { return fmt::format("stream {:?}: {}", stream.name, message); }
+};
+
+}  // namespace eagerpipe
