@@ -44,6 +44,9 @@ void Fingerprint::extend(ByteView bytes, uint64_t total_packet_count, uint64_t f
 
 Fingerprint Fingerprint::get_prefix(const Prefix& prefix) const {
   Fingerprint result{prefix.offset, prefix.packet_count, prefix.checksum, first_packet_end};
+  if (after_step_packet.packet_count < prefix.packet_count) {
+    result.after_step_packet = after_step_packet;
+  }
   for (uint64_t end = first_packet_end; end <= prefix.offset; end = get_next_checkpoint(end)) {
     result.checkpoints.push_back(checkpoints.at(result.checkpoints.size()));
   }

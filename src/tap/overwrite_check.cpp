@@ -26,12 +26,10 @@ bool has_writer(const FileDescriptor& file) {
 
 /// Passes records until `is_done` or the end of the file's first `size` bytes. Returns `is_done`.
 bool pass_records_until(CaptureFile& reader, uint64_t size, const std::function<bool()>& is_done) {
-  for (ByteView record; !is_done(); reader.pass_bytes(record.size())) {
-    if ((record = reader.peek_block(size)).empty()) {
-      return false;
-    }
+  for (ByteView record; !is_done() && !(record = reader.peek_block(size)).empty();) {
+    reader.pass_bytes(record.size());
   }
-  return true;
+  return is_done();
 }
 
 /// Returns whether the file has the records of `tail` from the first packet on, and then stops `reader` after them.

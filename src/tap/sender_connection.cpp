@@ -113,7 +113,8 @@ size_t SenderConnection::read_bytes(MutableByteView destination) {
     size = ::pread(backlog_.get(), destination.data(),
                    std::min<uint64_t>(destination.size(), backlog_bytes_ - read_backlog_bytes_),
                    static_cast<off_t>(read_backlog_bytes_));
-    if (size > 0 && (read_backlog_bytes_ += size) == backlog_bytes_) {
+    read_backlog_bytes_ += std::max<ssize_t>(size, 0);
+    if (read_backlog_bytes_ == backlog_bytes_) {
       backlog_ = FileDescriptor();
       backlog_bytes_ = read_backlog_bytes_ = 0;
     }
