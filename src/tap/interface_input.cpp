@@ -91,6 +91,8 @@ class InterfaceInput {
  private:
   struct Source {
     NetworkInterface interface;
+    /// It had no packet at or after check_time_.
+    bool is_idle = false;
     bool has_reported_drops = false;
   };
 
@@ -106,20 +108,33 @@ class InterfaceInput {
 
   /// Returns the interface with the oldest packet; null if there is none, or another may still deliver an older one.
   NetworkInterface* find_next_interface() {
+    // Asking an idle interface costs a system call, so that is repeated only when no other packet is due.
+    if (NetworkInterface* const interface = find_due_interface()) {
+      return interface;
+    }
+    check_time_ = get_wall_time();
+    for (Source& source : sources_) {
+      source.is_idle = false;
+    }
+    return find_due_interface();
+  }
+
+  NetworkInterface* find_due_interface() {
     NetworkInterface* oldest = nullptr;
     Duration oldest_time = Duration::max();
-    Duration complete_time = Duration::max();
-    const Duration now = sources_.size() > 1 ? get_wall_time() : Duration();
+    bool has_idle_interface = false;
     for (Source& source : sources_) {
-      if (const Packet* const packet = source.interface.peek_packet(); packet == nullptr) {
-        complete_time = now - kMaxDeliveryDelay;
-      } else if (packet->time < oldest_time) {
+      const Packet* const packet = source.is_idle ? nullptr : source.interface.peek_packet();
+      source.is_idle = packet == nullptr;
+      has_idle_interface |= source.is_idle;
+      if (packet != nullptr && packet->time < oldest_time) {
         oldest = &source.interface;
         oldest_time = packet->time;
       }
     }
     // A packet from the future was captured before a step back of the clock.
-    is_holding_packet_ = oldest != nullptr && oldest_time > complete_time && oldest_time < now + kMaxDeliveryDelay;
+    is_holding_packet_ = oldest != nullptr && has_idle_interface && oldest_time > check_time_ - kMaxDeliveryDelay &&
+                         oldest_time < get_wall_time() + kMaxDeliveryDelay;
     return is_holding_packet_ ? nullptr : oldest;
   }
 
@@ -172,6 +187,8 @@ class InterfaceInput {
   }
 
   std::vector<Source> sources_;
+  /// By the wall clock, as the packets' times are.
+  Duration check_time_{};
   /// The last find_next_interface has found a packet that is not due yet.
   bool is_holding_packet_ = false;
 };

@@ -10,7 +10,6 @@ import pytest
 from conftest import Cluster
 from numbered_packets import PCAP_HEADER, build_record, check_delivery, make_names, wait_for_query
 from stream_results import SMALL_CLUSTER
-from test_tap_connections import build_block
 from test_tap_recovery import finish_tap, start_tap, wait_for_message, write_input
 
 PART_PACKET_COUNT = 60
@@ -21,6 +20,12 @@ PART_DROP_COUNT = 10
 @pytest.fixture
 def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     return start_cluster(SMALL_CLUSTER)
+
+
+def build_block(byte_order: str, block_type: int, body: bytes) -> bytes:
+    body += bytes(-len(body) % 4)
+    size = struct.pack(byte_order + "I", len(body) + 12)
+    return struct.pack(byte_order + "I", block_type) + size + body + size
 
 
 def list_names(part_count: int) -> list[str]:
