@@ -39,7 +39,7 @@ bool admit_event(RateMeter<10000>& meter, double max_rate, TimePoint now) {
 
 }  // namespace
 
-/// Holds a feedback channel until its first message names its route, or is a report or a query.
+/// Holds a feedback channel until its first message names its route, or is a snapshot offer, a report or a query.
 class Ingress::FeedbackAcceptor final : ReceiverHandler {
  public:
   FeedbackAcceptor(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelReceiver> channel)
@@ -57,6 +57,8 @@ class Ingress::FeedbackAcceptor final : ReceiverHandler {
       ingress_.handle_suspect_call(decode<SuspectCallReport>(item->bytes.get_bytes()), *channel_);
     } else if (item->type == FinishedStreamsQuery::kType) {
       ingress_.list_finished_streams(decode<FinishedStreamsQuery>(item->bytes.get_bytes()), *channel_);
+    } else if (item->type == SnapshotOffer::kType) {
+      accept_snapshot(channel_->take(item->bytes.size()));
     } else {
       const auto attached = decode<RouteAttached>(item->bytes.get_bytes());
       channel_->consume(item->bytes.size());
@@ -66,6 +68,17 @@ class Ingress::FeedbackAcceptor final : ReceiverHandler {
       }
     }
     on_receiver_closed(false);
+  }
+
+  void accept_snapshot(const Slice& message) {
+    const auto offer = decode<SnapshotOffer>(message.get_bytes());
+    const auto stream = ingress_.streams_by_id_.find(offer.stream_id);
+    if (IngressRoute* route =
+            stream == ingress_.streams_by_id_.end() ? nullptr : stream->second->get_routes().get_route()) {
+      const size_t payload_bytes = message.size() - SnapshotOffer::kHeaderBytes;
+      route->add_snapshot(offer, message.get_checked_subslice(SnapshotOffer::kHeaderBytes, payload_bytes),
+                          std::move(channel_));
+    }
   }
 
   void on_receiver_closed(bool /*is_link_lost*/) override { ingress_.feedback_acceptors_.erase(uint64_t{id_}); }

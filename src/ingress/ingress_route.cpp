@@ -93,23 +93,7 @@ bool IngressRoute::begin_section() {
     return false;
   }
   if (has_barrier) {
-    const StoredChunk* previous = log.find_chunk(next_sequence_ - 1);
-    barrier_ =
-        Barrier{.checkpoint = {previous != nullptr ? previous->get_end_position() : log.get_checkpoint().position,
-                               log.get_pipeline_version()},
-                .ends_comparison = is_at_end_of_comparison()};
-    has_ended_comparison_ |= barrier_->ends_comparison;
-    barrier_time_ = stream_.get_context().loop.get_time();
-    barrier_sequence_ = next_sequence_;
-    stage_times_.clear();
-    replay_time_ = {};
-    barrier_offset_ = barrier_->checkpoint.position.byte_count;
-    // A new pipeline version starts at a checkpoint beyond which the sink has no result (I9).
-    if (!is_moving() && controller_.needs_new_route() && next_sequence_ >= stream_.get_result_count()) {
-      controller_.begin_move();
-    }
-    output_->send(BarrierBegin{});
-    output_->send(SectionEnd{});
+    send_barrier();
     return true;
   }
   const ChunkBegin begin = stream_.make_chunk_begin(*chunk);
@@ -131,6 +115,27 @@ bool IngressRoute::begin_section() {
     send_data(bytes);
   }
   return true;
+}
+
+void IngressRoute::send_barrier() {
+  const StreamLog& log = stream_.get_log();
+  const StoredChunk* previous = log.find_chunk(next_sequence_ - 1);
+  const StreamPosition position = previous != nullptr ? previous->get_end_position() : log.get_checkpoint().position;
+  barrier_ =
+      std::make_unique<PendingBarrier>(Checkpoint{position, log.get_pipeline_version()}, is_at_end_of_comparison(),
+                                       CheckpointAssembler(stream_.get_context().pool, stream_.get_ingress().get_log(),
+                                                           log.get_partition(), controller_.get_hops().size(), *this));
+  has_ended_comparison_ |= barrier_->ends_comparison;
+  barrier_time_ = stream_.get_context().loop.get_time();
+  barrier_sequence_ = next_sequence_;
+  stage_times_.clear();
+  replay_time_ = {};
+  barrier_offset_ = position.byte_count;
+  // A new pipeline version starts at a checkpoint beyond which the sink has no result (I9).
+  if (!is_moving() && controller_.needs_new_route() && next_sequence_ >= stream_.get_result_count()) {
+    controller_.begin_move();
+  }
+  output_->send(Barrier{});
 }
 
 void IngressRoute::end_section() {
@@ -268,58 +273,65 @@ void IngressRoute::prefetch_for_input(size_t depth) const {
 
 void IngressRoute::read_feedback() {
   try {
-    for (const ChannelItem* item = feedback_->peek(); item != nullptr && handle_feedback(*item);
-         item = feedback_->peek()) {
+    while (const ChannelItem* item = feedback_->peek()) {
+      handle_feedback(*item);
       record_progress();
       feedback_->consume(item->bytes.size());
+    }
+    if (barrier_) {
+      advance_checkpoint();
     }
   } catch (const FormatError& error) {
     // The caller may be a timer and not the transport, which would close the link.
     controller_.handle_reset({.message = error.what()});
     return;
   }
-  if (barrier_ && controller_.is_waiting_for_sink() &&
-      barrier_->checkpoint.position.next_sequence > stream_.get_result_count()) {
-    barrier_->writer.reset();
-  }
-  if (barrier_ && barrier_->is_complete && barrier_->checkpoint.position.next_sequence <= stream_.get_result_count()) {
-    log_checkpoint();
-  }
   controller_.advance();
 }
 
-bool IngressRoute::handle_feedback(const ChannelItem& item) {
+void IngressRoute::handle_feedback(const ChannelItem& item) {
   if (item.type == RouteProgress::kType) {
     controller_.handle_progress(decode<RouteProgress>(item.bytes.get_bytes()));
-    return true;
-  }
-  if (!barrier_ || barrier_->is_complete) {
+  } else if (item.type == SnapshotOffer::kType && barrier_) {
+    barrier_->assembler.add_part({.hop_index = decode<SnapshotOffer>(item.bytes.get_bytes()).hop_index}, {}, nullptr);
+  } else {
     throw FormatError("feedback item of type " + std::to_string(item.type) + " is out of order");
   }
-  ReplicatedLog& log = stream_.get_ingress().get_log();
-  const PartitionId partition = get_partition();
-  if (!log.is_writable(partition)) {
+}
+
+void IngressRoute::add_snapshot(const SnapshotOffer& offer, const Slice& payload,
+                                std::unique_ptr<ChannelReceiver>&& channel) {
+  if (!barrier_ || offer.epoch != epoch_) {
+    return;
+  }
+  barrier_->arrival_time = barrier_->arrival_time.value_or(stream_.get_context().loop.get_time());
+  barrier_->assembler.add_part(offer, payload, std::move(channel));
+  on_snapshot_input();
+}
+
+void IngressRoute::on_snapshot_input() {
+  record_progress();
+  read_feedback();
+}
+
+void IngressRoute::advance_checkpoint() {
+  CheckpointAssembler& assembler = barrier_->assembler;
+  const StreamPosition& position = barrier_->checkpoint.position;
+  const bool has_results = position.next_sequence <= stream_.get_result_count();
+  // The checkpoint would hold log space until the sink takes the results before it.
+  if (controller_.is_waiting_for_sink() && !has_results) {
+    assembler.discard();
+  }
+  const bool was_complete = assembler.is_complete();
+  if (!assembler.write_parts([&](uint64_t byte_count) { return is_worth_storing(byte_count, position); })) {
     stream_.get_ingress().retry_when_writable(*this);
-    return false;
   }
-  if (item.type == BarrierBegin::kType) {
-    barrier_->arrival_time = stream_.get_context().loop.get_time();
-    barrier_->writer = log.begin_entry(partition, 0, SpaceClass::kRelease);
-  } else if (item.type == SectionEnd::kType) {
-    barrier_->is_complete = true;
-    barrier_duration_ = stream_.get_context().loop.get_time() - barrier_->arrival_time;
-    barrier_bytes_ = barrier_->checkpoint.byte_count;
-  } else {
-    Checkpoint& checkpoint = barrier_->checkpoint;
-    checkpoint.byte_count += item.bytes.size();
-    if (barrier_->writer != nullptr && is_worth_storing(checkpoint.byte_count, checkpoint.position) &&
-        barrier_->writer->reserve_space(item.bytes.size())) {
-      barrier_->writer->append(item.bytes);
-    } else {
-      barrier_->writer.reset();
-    }
+  if (!was_complete && barrier_->arrival_time) {
+    barrier_duration_ = stream_.get_context().loop.get_time() - *barrier_->arrival_time;
   }
-  return true;
+  if (assembler.is_complete() && has_results) {
+    log_checkpoint();
+  }
 }
 
 bool IngressRoute::is_worth_storing(uint64_t checkpoint_bytes, const StreamPosition& position) const {
@@ -341,11 +353,12 @@ bool IngressRoute::is_worth_storing(uint64_t checkpoint_bytes, const StreamPosit
 void IngressRoute::log_checkpoint() {
   Checkpoint& checkpoint = barrier_->checkpoint;
   controller_.get_poison_detector().handle_checkpoint();
-  if (barrier_->writer == nullptr) {
+  barrier_bytes_ = checkpoint.byte_count = barrier_->assembler.get_byte_count();
+  if (EntryWriter* writer = barrier_->assembler.get_writer(); writer == nullptr) {
     controller_.handle_discarded_checkpoint();
   } else {
     const double byte_rate = stream_.get_byte_rate();
-    stream_.get_log().append_checkpoint(*barrier_->writer, checkpoint, {.byte_rate = byte_rate});
+    stream_.get_log().append_checkpoint(*writer, checkpoint, {.byte_rate = byte_rate});
     has_stored_comparison_ = barrier_->ends_comparison;
     stream_.update_tenant_usage();
     ++stream_.get_ingress().get_counters().checkpoint_count;
@@ -377,7 +390,7 @@ void IngressRoute::handle_stage_progress(const StageProgress& progress) {
 Duration IngressRoute::get_stall_time() {
   const uint64_t accepted_count = stream_.get_log().get_accepted_position().next_sequence;
   const bool awaits_result = stream_.get_result_count() < std::min(next_sequence_, accepted_count);
-  const bool awaits_checkpoint = barrier_ && !barrier_->is_complete;
+  const bool awaits_checkpoint = barrier_ && !barrier_->assembler.is_complete();
   // A route that waits for this shard's log is not at fault.
   if (is_linked() || !(feedback_ == nullptr || awaits_result || awaits_checkpoint || is_out_of_credit_)) {
     record_progress();
@@ -410,6 +423,7 @@ void IngressRoute::on_sender_closed(bool is_link_lost) {
 
 void IngressRoute::on_receiver_closed(bool /*is_link_lost*/) {
   feedback_.reset();
+  barrier_.reset();
   read_.reset();
   output_->set_reserved_bytes(0);
   this->unlink();

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/containers.h"
+#include "ingress/checkpoint_assembler.h"
 #include "ingress/stream_log.h"
 
 namespace eagerpipe {
@@ -12,8 +13,8 @@ class IngressStream;
 class RouteController;
 
 /// The start of one route, which lasts for one stream epoch. It sends the checkpoint and every later chunk, injects
-/// barriers, and logs the checkpoints that come back. Its RouteController owns it.
-class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler {
+/// barriers, and logs the hops' snapshots as checkpoints. Its RouteController owns it.
+class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler, CheckpointAssembler::Handler {
  public:
   IngressRoute(IngressStream& stream, ShardId first_hop, Link& link, const RouteOpen& open);
 
@@ -22,7 +23,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   PartitionId get_partition() const;
   /// A barrier has followed the last chunk that was sent, and its checkpoint is stored or discarded.
   bool has_completed_barrier() const { return !barrier_ && barrier_sequence_ == get_begun_count(); }
-  bool has_pending_barrier() const { return barrier_.has_value(); }
+  bool has_pending_barrier() const { return barrier_ != nullptr; }
   /// The latest checkpoint is this route's, and has the sink's comparison of all that it had stored (I9).
   bool has_stored_comparison() const { return has_stored_comparison_; }
   /// The number of the stream's chunks of which this route has sent any part, or that precede its checkpoint.
@@ -38,8 +39,11 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   /// Sends what is available and has credit.
   void send_sections();
   void send_accept_mark();
-  /// Handles the feedback channel's items. May destroy this route.
+  /// Handles the items of the feedback channel and of the snapshots' channels. May destroy this route.
   void read_feedback();
+  /// Drops `channel` unless a barrier of this route is pending. The arguments are those of
+  /// CheckpointAssembler::add_part. May destroy this route.
+  void add_snapshot(const SnapshotOffer& offer, const Slice& payload, std::unique_ptr<ChannelReceiver>&& channel);
 
   void prefetch_output() const { prefetch_channel(output_.get()); }
   void prefetch_feedback() const { prefetch_channel(feedback_.get()); }
@@ -49,14 +53,12 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
 
  private:
   /// A checkpoint in progress.
-  struct Barrier {
+  struct PendingBarrier {
     Checkpoint checkpoint;
-    /// Null before the section arrives, and if the log has no space for it.
-    std::unique_ptr<EntryWriter> writer;
-    bool is_complete = false;
-    /// When its section began to arrive.
-    TimePoint arrival_time;
     bool ends_comparison = false;
+    CheckpointAssembler assembler;
+    /// When the first stage's offer arrived.
+    std::optional<TimePoint> arrival_time;
   };
 
   void on_writable() override { send_sections(); }
@@ -65,12 +67,16 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   void prefetch_for_input(size_t depth) const override;
   void on_readable() override { read_feedback(); }
   void on_receiver_closed(bool is_link_lost) override;
+  void on_snapshot_input() override;
 
   // These return false if the route must wait.
   bool begin_section();
   bool send_section_data();
-  bool handle_feedback(const ChannelItem& item);
 
+  void handle_feedback(const ChannelItem& item);
+  void send_barrier();
+  /// Writes the parts that have arrived, and logs the checkpoint if it is complete and the sink has its results (I11).
+  void advance_checkpoint();
   void send_data(const Slice& bytes);
   void record_sent_bytes(size_t byte_count);
   void end_section();
@@ -101,7 +107,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   uint64_t next_sequence_;
   uint64_t marked_count_ = 0;
 
-  std::optional<Barrier> barrier_;
+  std::unique_ptr<PendingBarrier> barrier_;
   /// The latest barrier followed this many chunks and bytes, gave a checkpoint of this size, and was sent at this time.
   uint64_t barrier_sequence_ = 0;
   uint64_t barrier_offset_ = 0;

@@ -44,6 +44,7 @@ constexpr std::array kCounterNames = {"backpressured_s",
                                       "result_bytes",
                                       "result_count",
                                       "sent_bytes",
+                                      "snapshot_bytes",
                                       "sync_count",
                                       "unverified_truncation_count",
                                       "written_bytes"};

@@ -1,11 +1,12 @@
 // Service::kRoute and Service::kFeedback.
 //
 // A route is a chain of channels from ingress through every stage to the sink, for one stream epoch. Each carries
-// RouteOpen and then sections. A section is a begin message, data bytes and SectionEnd; the first is the restore
-// section. The sink completes the route with a feedback channel to ingress. Closing any channel closes them all.
-// On a route channel, WholeChunk or WholeBarrier may stand for a section that fits in one message.
+// RouteOpen and then sections and barriers. A section is a begin message, data bytes and SectionEnd, or a WholeChunk;
+// the first is the restore section. The sink completes the route with a feedback channel to ingress. Closing any of
+// these channels closes them all.
 //
-// A checkpoint is, for each stage in order, a 64-bit size and that stage's snapshot. Any rest is the sink's.
+// A checkpoint has one part for each hop, in the route's order. A stage's part is a 64-bit size and its snapshot, and
+// the rest is the sink's. At a barrier, each hop sends its part straight to ingress.
 #pragma once
 
 #include <array>
@@ -160,8 +161,9 @@ struct ChunkBegin {
   }
 };
 
-/// The data is a growing checkpoint: each stage appends its snapshot. The sink passes the section to ingress.
-struct BarrierBegin {
+/// Stands between two sections. Each hop passes it on, and sends ingress a SnapshotOffer. Ingress sends the next
+/// barrier only after it has had the offers of all hops.
+struct Barrier {
   static constexpr uint8_t kType = 4;
 
   template <class Archive>
@@ -180,15 +182,6 @@ struct WholeChunk : ChunkBegin {
   static constexpr uint8_t kType = 24;
   static constexpr size_t kHeaderBytes = 46;
 };
-
-/// A small barrier section in one message, whose body is the data.
-struct WholeBarrier : BarrierBegin {
-  static constexpr uint8_t kType = 25;
-};
-
-inline bool is_whole_section(uint8_t type) {
-  return type == WholeChunk::kType || type == WholeBarrier::kType;
-}
 
 // Replies, which each hop passes upstream.
 
@@ -337,6 +330,34 @@ struct AcceptMark {
   void serialize(Archive& archive) {
     archive(accepted_count);
   }
+};
+
+/// From a hop to the route's ingress shard, on a channel of its own on a Service::kFeedback link: its part of the
+/// checkpoint for the latest barrier. The part follows in the same message if it fits. Ingress closes the channel once
+/// it has the part, or has discarded the checkpoint. The sink offers an empty part on the feedback channel instead.
+struct SnapshotOffer {
+  static constexpr uint8_t kType = 19;
+  static constexpr size_t kHeaderBytes = 29;
+
+  uint64_t stream_id = 0;
+  StreamEpoch epoch;
+  /// The stage's index, or the stage count for the sink.
+  uint8_t hop_index = 0;
+  uint64_t byte_count = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(stream_id, epoch, hop_index, byte_count);
+  }
+};
+
+/// The reply to a SnapshotOffer whose part is next in the checkpoint: the hop sends all of the part as data. The first
+/// hop does so without a request if its offer has no payload.
+struct SnapshotRequest {
+  static constexpr uint8_t kType = 20;
+
+  template <class Archive>
+  void serialize(Archive& /*archive*/) {}
 };
 
 /// From a stage node to the primary of the stream's ingress partition, on a channel of its own on a Service::kFeedback

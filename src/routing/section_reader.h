@@ -5,7 +5,7 @@
 
 namespace eagerpipe {
 
-/// Reads a route's channel, and presents each whole section as its begin message, its data and SectionEnd. The
+/// Reads a route's channel, and presents each WholeChunk as its begin message, its data and SectionEnd. The
 /// channel's item stays queued until that end is consumed. Every call must pass the same channel.
 class SectionReader {
  public:
@@ -15,17 +15,16 @@ class SectionReader {
       return &part_;
     }
     const ChannelItem* item = channel.peek();
-    if (item == nullptr || !is_whole_section(item->type)) {
+    if (item == nullptr || item->type != WholeChunk::kType) {
       return item;
     }
-    const bool is_chunk = item->type == WholeChunk::kType;
-    if (is_chunk && item->bytes.size() < WholeChunk::kHeaderBytes) {
+    if (item->bytes.size() < WholeChunk::kHeaderBytes) {
       throw FormatError("a WholeChunk of " + std::to_string(item->bytes.size()) + " bytes lacks its header");
     }
     has_part_ = true;
     part_ = *item;
-    part_.type = is_chunk ? ChunkBegin::kType : BarrierBegin::kType;
-    part_.bytes.truncate(is_chunk ? WholeChunk::kHeaderBytes : 0);
+    part_.type = ChunkBegin::kType;
+    part_.bytes.truncate(WholeChunk::kHeaderBytes);
     return &part_;
   }
 
@@ -48,7 +47,7 @@ class SectionReader {
   /// Whether the last `peek` returned the begin message of a WholeChunk.
   bool is_at_whole_chunk() const { return has_part_ && part_.type == ChunkBegin::kType; }
 
-  /// At the begin message of a whole section, returns its data with the carried checksum.
+  /// At the begin message of a WholeChunk, returns its data with the carried checksum.
   Slice get_whole_data(ChannelReceiver& channel) const {
     const Slice& body = channel.peek()->bytes;
     return body.get_checked_subslice(part_.bytes.size(), body.size() - part_.bytes.size());

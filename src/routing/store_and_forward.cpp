@@ -31,7 +31,7 @@ class SectionQueue {
 
  private:
   static bool is_section_end(MessageType type) {
-    return type == SectionEnd::kType || type == RouteOpen::kType || is_whole_section(type);
+    return type == SectionEnd::kType || type == RouteOpen::kType || type == WholeChunk::kType || type == Barrier::kType;
   }
 
   BufferPool& pool_;

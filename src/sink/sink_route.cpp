@@ -131,7 +131,7 @@ bool SinkRoute::attach() {
     }
     return retry_attach("the sink's log is not writable");
   }
-  Link* link = sink_.request_ingress_link(open_->ingress);
+  Link* link = sink_.request_ingress_link(ingress_);
   if (link == nullptr) {
     return retry_attach("the sink cannot reach ingress", RouteReset::Cause::kIngressUnreachable);
   }
@@ -171,6 +171,8 @@ bool SinkRoute::read_open_message() {
     input_->consume(item->bytes.size());
     open_ = std::make_unique<RouteOpen>(std::move(open));
     partition_id_ = open_->partition;
+    ingress_ = open_->ingress;
+    stage_count_ = static_cast<uint8_t>(open_->hops.size());
   }
   return open_ != nullptr;
 }
@@ -236,6 +238,9 @@ bool SinkRoute::handle_item(const ChannelItem& item) {
   if (is_begin != (section_ == kDataType)) {
     throw FormatError("route item of type " + std::to_string(type) + " is out of order");
   }
+  if (type == Barrier::kType) {
+    return handle_barrier(item);
+  }
   if (type == ChunkBegin::kType && must_yield(item)) {
     wait_ = Wait::kWritableLog;
     return false;
@@ -256,7 +261,7 @@ bool SinkRoute::handle_item(const ChannelItem& item) {
   const MessageType section = is_begin ? type : section_;
   if (section == RestoreBegin::kType) {
     read_restore_item(item);
-  } else if (!(section == BarrierBegin::kType ? pass_checkpoint_item(item) : pass_result_item(item))) {
+  } else if (!pass_result_item(item)) {
     return false;
   }
   section_ = type == SectionEnd::kType ? kDataType : section;
@@ -343,43 +348,22 @@ void SinkRoute::record_partial_progress() {
   }
 }
 
-bool SinkRoute::pass_checkpoint_item(const ChannelItem& item) {
-  if (item.type == SectionEnd::kType && !send_snapshot()) {
+bool SinkRoute::handle_barrier(const ChannelItem& item) {
+  if (feedback_->get_writable_bytes() == 0 || (editor_ != nullptr && !editor_->read_stored_pieces())) {
     return false;
   }
-  size_t size = feedback_->get_writable_bytes();
-  if (size == 0) {
-    return false;
-  }
-  if (item.type == BarrierBegin::kType && editor_ != nullptr) {
-    if (!editor_->read_stored_pieces()) {
-      return false;
-    }
-    snapshot_ = editor_->write_snapshot();
-  }
-  if (item.type == kDataType) {
-    size = std::min(size, item.bytes.size());
-    feedback_->send_data(item.bytes.get_subslice(0, size));
+  const SnapshotOffer offer{stream_->id, stream_->epoch, stage_count_};
+  if (Bytes snapshot = editor_ != nullptr ? editor_->write_snapshot() : Bytes(); snapshot.empty()) {
+    feedback_->send(offer);
+  } else if (Link* link = sink_.request_ingress_link(ingress_)) {
+    // The feedback channel is on the same link, and ends the route if that is lost.
+    snapshot_sender_ = std::make_unique<SnapshotSender>(sink_.get_context().pool, offer, Bytes(), std::move(snapshot),
+                                                        [this](bool) { snapshot_sender_.reset(); });
+    snapshot_sender_->start_transfer(*link);
   } else {
-    size = item.bytes.size();
-    feedback_->send_message(item.type, item.bytes.get_bytes());
+    return false;
   }
-  reader_.consume(*input_, size);
-  return true;
-}
-
-bool SinkRoute::send_snapshot() {
-  while (sent_snapshot_bytes_ < snapshot_.size()) {
-    const ByteView rest = ByteView(snapshot_).subspan(sent_snapshot_bytes_);
-    const size_t size = std::min({rest.size(), feedback_->get_writable_bytes(), BufferPool::kMaxBufferBytes});
-    if (size == 0) {
-      return false;
-    }
-    feedback_->send_data(sink_.get_context().pool.copy(Reserve::kOutput, rest.first(size)));
-    sent_snapshot_bytes_ += size;
-  }
-  snapshot_ = Bytes();
-  sent_snapshot_bytes_ = 0;
+  reader_.consume(*input_, item.bytes.size());
   return true;
 }
 

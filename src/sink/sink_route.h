@@ -5,14 +5,15 @@
 
 #include "base/containers.h"
 #include "routing/section_reader.h"
+#include "routing/snapshot_sender.h"
 #include "sink/result_editor.h"
 
 namespace eagerpipe {
 
 class Sink;
 
-/// The end of one route. It fences older routes, passes results to a ResultWriter, and passes progress and checkpoints
-/// to ingress.
+/// The end of one route. It fences older routes, passes results to a ResultWriter, and sends ingress its progress and
+/// its part of each checkpoint.
 ///
 /// A route without space first waits, which keeps a window of data in the memory of every hop. If the wait lasts, the
 /// route is suspended: it discards its input, and is reset, and so replayed once, when there is space again.
@@ -57,8 +58,7 @@ class SinkRoute final : public WaitListHook<>, public WaitListHook<ResultPartiti
   bool handle_item(const ChannelItem& item);
   bool pass_result_item(const ChannelItem& item);
   bool begin_result(const ChunkBegin& begin);
-  bool pass_checkpoint_item(const ChannelItem& item);
-  bool send_snapshot();
+  bool handle_barrier(const ChannelItem& item);
 
   /// The ChunkBegin `item` starts a new surplus result, which would lengthen a replication queue that live results
   /// pass too. It waits for at most LoadControl::max_replay_time (P3). A failure's backlog does not wait, because the
@@ -90,9 +90,12 @@ class SinkRoute final : public WaitListHook<>, public WaitListHook<ResultPartiti
   std::optional<ResultWriter> writer_;
   /// Null while the output of the last stage is the result.
   std::unique_ptr<ResultEditor> editor_;
-  /// The editor's part of the open restore or barrier section, and the bytes of it that are sent.
+  /// The editor's part of the open restore section.
   Bytes snapshot_;
-  size_t sent_snapshot_bytes_ = 0;
+  /// From a barrier until ingress has the editor's snapshot.
+  std::unique_ptr<SnapshotSender> snapshot_sender_;
+  ShardId ingress_;
+  uint8_t stage_count_ = 0;
   EntryIndex fence_index_ = 0;
 
   SectionReader reader_;

@@ -21,7 +21,7 @@ size_t SectionRunner::run(ChannelReceiver& input, TurnOutput& output, size_t max
                               !processor_.is_waiting() && processor_.get_sample_count() == sample_count;) {
     size_t size = 0;
     if (processor_.has_result()) {
-      size = complete_call(processor_.take_result(output, deferred_output_), input, output);
+      size = complete_call(processor_.take_result(output, deferred_output_), input);
     } else if (!deferred_output_.empty()) {
       write_deferred_output(output);
     } else if (const ChannelItem* item = reader_.peek(input); item == nullptr) {
@@ -67,10 +67,22 @@ size_t SectionRunner::handle_item(ChannelReceiver& input, TurnOutput& output, si
   }
   if (item.type == SectionEnd::kType) {
     end_section(input, output);
+  } else if (item.type == Barrier::kType) {
+    pass_barrier(input, output);
   } else {
     begin_section(input, output);
   }
   return 0;
+}
+
+void SectionRunner::pass_barrier(ChannelReceiver& input, TurnOutput& output) {
+  if (section_ != kDataType || !has_begun_restore_) {
+    throw FormatError("a barrier is inside a section, or precedes the restore section");
+  }
+  const ChannelItem& message = *reader_.peek(input);
+  output.add_message(message);
+  reader_.consume(input, message.bytes.size());
+  call_stage(StageMethod::kWriteSnapshot, {}, input, output);
 }
 
 void SectionRunner::begin_section(ChannelReceiver& input, TurnOutput& output) {
@@ -111,9 +123,6 @@ size_t SectionRunner::handle_data(const Slice& data, ChannelReceiver& input, Tur
     case RestoreBegin::kType:
       size = read_snapshot(data, output);
       break;
-    case BarrierBegin::kType:
-      output.add_data(data);
-      break;
     default:
       throw FormatError("route data is outside a section");
   }
@@ -147,8 +156,6 @@ void SectionRunner::make_last_call(ChannelReceiver& input, TurnOutput& output) {
       processor_.destroy_state();
       call_stage(StageMethod::kCreateProcessor, {}, input, output);
     }
-  } else if (section_ == BarrierBegin::kType) {
-    call_stage(StageMethod::kWriteSnapshot, {}, input, output);
   } else if (section_ == RestoreBegin::kType) {
     if (!incoming_snapshot_.empty() && incoming_snapshot_.size() != get_expected_snapshot_size()) {
       throw FormatError("the restore section ends inside a snapshot");
@@ -167,10 +174,10 @@ void SectionRunner::make_last_call(ChannelReceiver& input, TurnOutput& output) {
 size_t SectionRunner::call_stage(StageMethod method, ByteView bytes, ChannelReceiver& input, TurnOutput& output) {
   const std::optional<uint64_t> return_value =
       processor_.start_call(method, chunk_.chunk, bytes, output, deferred_output_);
-  return return_value ? complete_call(*return_value, input, output) : 0;
+  return return_value ? complete_call(*return_value, input) : 0;
 }
 
-size_t SectionRunner::complete_call(uint64_t return_value, ChannelReceiver& input, TurnOutput& output) {
+size_t SectionRunner::complete_call(uint64_t return_value, ChannelReceiver& input) {
   switch (processor_.get_call().method) {
     case StageMethod::kProcess:
       // Only a child process with corrupted memory could exceed the input.
@@ -183,8 +190,7 @@ size_t SectionRunner::complete_call(uint64_t return_value, ChannelReceiver& inpu
       is_section_complete_ = return_value != 0;
       break;
     case StageMethod::kWriteSnapshot:
-      output.write(encode(uint64_t{deferred_output_.size()}));
-      is_section_complete_ = true;
+      snapshot_ = std::exchange(deferred_output_, Bytes());
       break;
     case StageMethod::kCreateProcessor:
       is_section_complete_ = true;

@@ -6,7 +6,7 @@
 
 namespace eagerpipe {
 
-/// Applies one stage to the sections of one route: restores its state, processes chunks, and adds to checkpoints.
+/// Applies one stage to the sections of one route: restores its state, processes chunks, and takes snapshots.
 class SectionRunner {
  public:
   /// The arguments are those of RouteProcessor.
@@ -26,6 +26,9 @@ class SectionRunner {
   /// The share of the section that `run` would continue or begin.
   TrafficShare peek_share(ChannelReceiver& input) const;
 
+  /// Returns the snapshot for the latest barrier, once.
+  std::optional<Bytes> take_snapshot() { return std::exchange(snapshot_, std::nullopt); }
+
   /// The current or last chunk.
   const ChunkBegin& get_chunk() const { return chunk_; }
   bool is_restored() const { return has_begun_restore_ && section_ != RestoreBegin::kType; }
@@ -41,10 +44,11 @@ class SectionRunner {
   size_t handle_item(ChannelReceiver& input, TurnOutput& output, size_t max_size);
   size_t handle_data(const Slice& data, ChannelReceiver& input, TurnOutput& output);
   size_t call_stage(StageMethod method, ByteView bytes, ChannelReceiver& input, TurnOutput& output);
-  size_t complete_call(uint64_t return_value, ChannelReceiver& input, TurnOutput& output);
+  size_t complete_call(uint64_t return_value, ChannelReceiver& input);
 
   /// Whether the current chunk passes without a call of this stage.
   bool is_bypassed() const { return chunk_.bypass.includes_stage(processor_.get_call().stage_index); }
+  void pass_barrier(ChannelReceiver& input, TurnOutput& output);
   void begin_section(ChannelReceiver& input, TurnOutput& output);
   void end_section(ChannelReceiver& input, TurnOutput& output);
   void make_last_call(ChannelReceiver& input, TurnOutput& output);
@@ -69,6 +73,7 @@ class SectionRunner {
   RouteProcessor processor_;
   /// This stage's part of the restore section, with its size prefix.
   Bytes incoming_snapshot_;
+  std::optional<Bytes> snapshot_;
 };
 
 }  // namespace eagerpipe

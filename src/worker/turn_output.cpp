@@ -115,8 +115,7 @@ Duration TurnOutput::get_idle_cost(Duration elapsed) const {
 }
 
 size_t TurnOutput::send_whole_section(std::span<const ChannelItem> items, ChannelSender& sender) {
-  const MessageType type = items.front().type;
-  if (type != ChunkBegin::kType && type != BarrierBegin::kType) {
+  if (items.front().type != ChunkBegin::kType) {
     return 0;
   }
   size_t count = 0;
@@ -133,8 +132,7 @@ size_t TurnOutput::send_whole_section(std::span<const ChannelItem> items, Channe
   for (const ChannelItem& item : items.first(count - 1)) {
     end = std::copy_n(item.bytes.data(), item.bytes.size(), end);
   }
-  sender.send_with_payload(type == ChunkBegin::kType ? WholeChunk::kType : WholeBarrier::kType, {prefix.data(), end},
-                           items[count - 1].bytes);
+  sender.send_with_payload(WholeChunk::kType, {prefix.data(), end}, items[count - 1].bytes);
   return count + 1;
 }
 

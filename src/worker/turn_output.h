@@ -46,7 +46,7 @@ class TurnOutput final : public StageOutput {
   /// Turns the bytes that the stage has written into an item.
   void seal_written_bytes();
   void push_data(Slice data);
-  /// If a complete, small chunk or barrier starts at `items[0]`, sends it as one message. Returns its item count, or 0.
+  /// If a complete, small chunk starts at `items[0]`, sends it as one message. Returns its item count, or 0.
   static size_t send_whole_section(std::span<const ChannelItem> items, ChannelSender& sender);
 
   const ShardContext& context_;

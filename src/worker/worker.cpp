@@ -71,7 +71,7 @@ std::optional<NodeSelector::Choice> Worker::choose_next_hop(const RouteOpen& rou
 }
 
 void Worker::connect_routes() {
-  unconnected_routes_.drain([](WorkerRoute& route) { route.connect_next_hop(); });
+  unconnected_routes_.drain([](WorkerRoute& route) { route.open_missing_channel(); });
 }
 
 void Worker::remove(WorkerRoute& route) {
@@ -231,6 +231,7 @@ nlohmann::json Worker::get_status() const {
       {"stream_count", std::ranges::count_if(routes_, [](const auto& entry) { return entry.second->has_stream(); })},
       {"input_bytes", scheduler_.get_input_bytes()},
       {"state_bytes", state_bytes_},
+      {"snapshot_bytes", snapshot_bytes_},
       {"isolated_route_count", stages_.get_sandbox_count()},
       {"pipeline_version_count", stages_.get_version_count()},
       {"stage_failure_count", stage_failure_count_},

@@ -33,7 +33,10 @@ class Worker final : public Role {
   bool has_move_target(ShardId source, double byte_rate) {
     return !selector_ || selector_->has_move_target(source, byte_rate);
   }
-  void wait_for_next_hop(WorkerRoute& route) { unconnected_routes_.push(route); }
+  Link* request_ingress_link(ShardId shard) { return ingress_links_.request_link(shard); }
+  /// Leads to WorkerRoute::open_missing_channel.
+  void wait_for_link(WorkerRoute& route) { unconnected_routes_.push(route); }
+  void count_snapshot(size_t byte_count) { snapshot_bytes_ += byte_count; }
   void schedule(WorkerRoute& route) { scheduler_.schedule(route); }
   /// A chunk that had `ingress_bytes` at ingress has given this stage `input_bytes`.
   void record_chunk(uint64_t ingress_bytes, uint64_t input_bytes);
@@ -79,6 +82,7 @@ class Worker final : public Role {
   /// The last stage has sink_links_, the others selector_.
   std::optional<NodeSelector> selector_;
   std::optional<LinkCache> sink_links_;
+  LinkCache ingress_links_{context_, Service::kFeedback, [this] { connect_task_.schedule(); }};
   AcceptedLinks producer_links_;
   TurnScheduler scheduler_;
   WaitList<WorkerRoute> unconnected_routes_;
@@ -100,6 +104,7 @@ class Worker final : public Role {
   /// The sum over all routes.
   uint64_t state_bytes_ = 0;
   bool is_state_full_ = false;
+  uint64_t snapshot_bytes_ = 0;
   uint64_t stage_failure_count_ = 0;
   TimePoint next_failure_log_time_;
   uint64_t move_request_count_ = 0;

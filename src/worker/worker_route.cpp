@@ -10,6 +10,8 @@ namespace eagerpipe {
 namespace {
 
 constexpr Duration kPendingCallInterval = 1s;
+/// The route continues meanwhile, and a reset costs a replay, so this allows for a slow handshake.
+constexpr Duration kIngressConnectTimeout = 3s;
 /// A report costs far less than this.
 constexpr Duration kMinReportedTime = 20ms;
 /// Somewhat less than the time after which a node reports a call.
@@ -95,7 +97,7 @@ void WorkerRoute::connect_next_hop() {
     output_->send(open_);
     worker_.schedule(*this);
   } else if (context.loop.get_time() - open_time_ < kLoadControl.ejection_time) {
-    worker_.wait_for_next_hop(*this);
+    worker_.wait_for_link(*this);
   } else {
     reset_route(
         {.suspect = context.id,
@@ -174,8 +176,10 @@ std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input
     if (runner_->get_processor().is_waiting()) {
       begin_pending_call();
     }
-    const size_t state_bytes = runner_->get_state_bytes();
-    worker_.change_state_bytes(std::exchange(state_bytes_, state_bytes), state_bytes);
+    if (std::optional<Bytes> snapshot = runner_->take_snapshot()) {
+      send_snapshot(std::move(*snapshot));
+    }
+    update_state_bytes();
     return input_bytes;
   } catch (const CallError& error) {
     output.discard();
@@ -185,6 +189,45 @@ std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input
     fail_route(CallError(CallStatus::kUnavailable, error.what()));
   }
   return std::nullopt;
+}
+
+void WorkerRoute::update_state_bytes() {
+  const size_t state_bytes =
+      runner_->get_state_bytes() + (snapshot_sender_ != nullptr ? snapshot_sender_->get_state_bytes() : 0);
+  worker_.change_state_bytes(std::exchange(state_bytes_, state_bytes), state_bytes);
+}
+
+void WorkerRoute::send_snapshot(Bytes snapshot) {
+  const SnapshotOffer offer{open_.stream_id, open_.epoch, static_cast<uint8_t>(worker_.get_stage_index())};
+  Bytes size_prefix = encode(uint64_t{snapshot.size()});
+  worker_.count_snapshot(snapshot.size());
+  snapshot_time_ = worker_.get_context().loop.get_time();
+  snapshot_sender_ = std::make_unique<SnapshotSender>(worker_.get_context().pool, offer, std::move(size_prefix),
+                                                      std::move(snapshot), [this](bool is_link_lost) {
+                                                        snapshot_sender_.reset();
+                                                        is_link_lost ? fail_snapshot() : update_state_bytes();
+                                                      });
+  connect_ingress();
+}
+
+void WorkerRoute::connect_ingress() {
+  if (snapshot_sender_ == nullptr || snapshot_sender_->has_started()) {
+    return;
+  }
+  if (Link* link = worker_.request_ingress_link(open_.ingress)) {
+    snapshot_sender_->start_transfer(*link);
+  } else if (worker_.get_context().loop.get_time() - snapshot_time_ < kIngressConnectTimeout) {
+    worker_.wait_for_link(*this);
+  } else {
+    fail_snapshot();
+  }
+}
+
+void WorkerRoute::fail_snapshot() {
+  const ShardContext& context = worker_.get_context();
+  reset_route({.suspect = context.id,
+               .message = fmt::format("node {} cannot send its snapshot to ingress",
+                                      context.map.get().nodes[context.id.node].name)});
 }
 
 void WorkerRoute::fail_route(const CallError& error) {

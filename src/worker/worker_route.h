@@ -6,6 +6,7 @@
 #include "base/containers.h"
 #include "base/fair_scheduler.h"
 #include "base/load_control.h"
+#include "routing/snapshot_sender.h"
 #include "worker/section_runner.h"
 
 namespace eagerpipe {
@@ -13,7 +14,7 @@ namespace eagerpipe {
 class Worker;
 
 /// One route's passage through this shard: its two channels and its stage state. It is in the worker's list of routes
-/// that wait for a next hop, or in a run queue, or waits for input or credit.
+/// that wait for a link, and in a run queue unless it waits for input or credit.
 class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandler, SenderHandler {
  public:
   /// The members that a turn uses are within this many bytes.
@@ -22,8 +23,8 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   WorkerRoute(Worker& worker, uint64_t id, std::unique_ptr<ChannelReceiver> input);
   ~WorkerRoute() override { runner_.reset(); }
 
-  /// Opens the output channel, or waits for another attempt, or resets the route after a timeout.
-  void connect_next_hop();
+  /// Opens the output channel or that of a snapshot, or waits for another attempt, or resets the route after a timeout.
+  void open_missing_channel() { output_ == nullptr ? connect_next_hop() : connect_ingress(); }
 
   /// Loads what run_turn needs, at depths 0 and 1; see base/prefetch.h.
   void prefetch_for_turn(size_t depth) const;
@@ -78,6 +79,12 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   void on_sender_closed(bool is_link_lost) override;
 
   void read_route_open();
+  void connect_next_hop();
+  void send_snapshot(Bytes snapshot);
+  void connect_ingress();
+  /// Ingress cannot complete its checkpoint, so the stream needs another node of this stage.
+  void fail_snapshot();
+  void update_state_bytes();
   void start_runner(const PipelineSpec& pipeline);
   void fail_route(const CallError& error);
   void handle_sandbox_result();
@@ -89,6 +96,8 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   std::unique_ptr<ChannelSender> output_;
   bool is_blocked_ = false;
   size_t state_bytes_ = 0;
+  /// From a barrier until ingress has the snapshot.
+  std::unique_ptr<SnapshotSender> snapshot_sender_;
   /// The ingress size of the chunks that began in the latest turn that had one, and the input since that turn began.
   uint64_t chunk_bytes_ = 0;
   uint64_t chunk_input_bytes_ = 0;
@@ -105,6 +114,7 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   RouteOpen open_;
   ShardId next_hop_;
   TimePoint open_time_;
+  TimePoint snapshot_time_;
   TimePoint next_move_time_;
   bool has_requested_move_ = false;
   /// When the current sandbox call began, and whether one was slow since the last StageProgress.

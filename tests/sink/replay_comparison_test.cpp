@@ -134,14 +134,14 @@ TEST_F(ReplayComparisonTest, CheckpointReplacesTheStoredPieces) {
   remove_last_entry();
   ScriptedRoute& comparing_route = open_route_with_revision(0);
   ASSERT_TRUE(comparing_route.attached->has_partial_result);
-  comparing_route.send_section(BarrierBegin{});
+  comparing_route.send_barrier();
   simulation_.run_for(1s);
 
   // The first of these routes is cut off after further pieces.
   for (const bool is_cut_off : {true, false}) {
     ScriptedRoute& route = open_route_with_revision(kAnalysisRevision);
     ASSERT_TRUE(route.attached->has_partial_result);
-    route.send_section(RestoreBegin{}, comparing_route.checkpoint);
+    route.send_restore(comparing_route.checkpoint);
     route.send_result({}, format_result(0, names));
     simulation_.run_for(1s);
     if (is_cut_off) {

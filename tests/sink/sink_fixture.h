@@ -48,12 +48,22 @@ class ScriptedRoute final : SenderHandler, ReceiverHandler {
     on_writable();
   }
 
-  /// Queues a barrier or a restore.
-  template <class Begin>
-  void send_section(const Begin& begin, ByteView data = {}) {
-    items_.push_back({Begin::kType, encode(begin)});
+  void send_restore(ByteView data) {
+    items_.push_back({RestoreBegin::kType, encode(RestoreBegin{})});
     queue_data(data);
     on_writable();
+  }
+
+  void send_barrier() {
+    items_.push_back({Barrier::kType});
+    on_writable();
+  }
+
+  /// Requests the part, which is then appended to `checkpoint`.
+  void accept_snapshot(std::unique_ptr<ChannelReceiver> channel) {
+    snapshot_channel_ = std::move(channel);
+    snapshot_channel_->set_handler(*this);
+    snapshot_channel_->reply(SnapshotRequest{});
   }
 
   void accept_chunks(uint64_t count) { feedback_->reply(AcceptMark{count}); }
@@ -69,7 +79,7 @@ class ScriptedRoute final : SenderHandler, ReceiverHandler {
   std::optional<RouteAttached> attached;
   std::optional<RouteReset> reset;
   RouteProgress progress;
-  /// The data of its barriers.
+  /// The sink's snapshots.
   Bytes checkpoint;
 
  private:
@@ -96,10 +106,12 @@ class ScriptedRoute final : SenderHandler, ReceiverHandler {
     while (const ChannelItem* item = feedback_->peek()) {
       if (item->type == RouteProgress::kType) {
         progress = decode<RouteProgress>(item->bytes.get_bytes());
-      } else if (item->type == kDataType) {
-        append_bytes(checkpoint, item->bytes.get_bytes());
       }
       feedback_->consume(item->bytes.size());
+    }
+    while (const ChannelItem* item = snapshot_channel_ != nullptr ? snapshot_channel_->peek() : nullptr) {
+      append_bytes(checkpoint, item->bytes.get_bytes());
+      snapshot_channel_->consume(item->bytes.size());
     }
   }
 
@@ -110,6 +122,7 @@ class ScriptedRoute final : SenderHandler, ReceiverHandler {
   BufferPool& pool_;
   std::unique_ptr<ChannelSender> output_;
   std::unique_ptr<ChannelReceiver> feedback_;
+  std::unique_ptr<ChannelReceiver> snapshot_channel_;
   std::deque<ReceivedMessage> items_;
 };
 
@@ -286,10 +299,16 @@ class SinkFixture : public testing::Test, LinkHandler {
           report_epoch_.value_or(StreamEpoch{1, ++epoch_counter_}), stream_ids, {}, unfinished_streams_});
       return;
     }
+    if (item.type == SnapshotOffer::kType) {
+      get_route(decode<SnapshotOffer>(item.bytes.get_bytes()).epoch).accept_snapshot(std::move(channel));
+      return;
+    }
     const auto attached = decode<RouteAttached>(item.bytes.get_bytes());
-    std::ranges::find(routes_, attached.epoch, [](const ScriptedRoute& route) {
-      return route.open.epoch;
-    })->attach(attached, std::move(channel));
+    get_route(attached.epoch).attach(attached, std::move(channel));
+  }
+
+  ScriptedRoute& get_route(const StreamEpoch& epoch) {
+    return *std::ranges::find(routes_, epoch, [](const ScriptedRoute& route) { return route.open.epoch; });
   }
 
   void on_channel(std::unique_ptr<ChannelReceiver> channel) override {

@@ -37,8 +37,6 @@ class RecordingSender final : public ChannelSender {
     types.push_back(type);
     if (type == WholeChunk::kType) {
       text += "<3>" + std::string(to_text(body.subspan(WholeChunk::kHeaderBytes))) + "<5>";
-    } else if (type == WholeBarrier::kType) {
-      text += "<4>" + std::string(to_text(body)) + "<5>";
     } else {
       text += "<" + std::to_string(type) + ">";
     }
@@ -152,12 +150,15 @@ class SectionRunnerTest : public testing::TestWithParam<bool> {
   std::optional<SectionRunner> runner{std::in_place, host, route, pipeline, [] {}};
 };
 
-TEST_P(SectionRunnerTest, TakesItsSnapshotFromTheCheckpointAndAppendsItToTheNext) {
+TEST_P(SectionRunnerTest, RestoresItsPartOfTheCheckpointAndKeepsTheNextSnapshotOffTheRoute) {
   const std::string snapshot(200'000, 's');
   add_section(RestoreBegin{}, prefix_size(snapshot) + "later stages");
   add_section(ChunkBegin{}, "data");
-  add_section(BarrierBegin{}, "earlier stages");
-  EXPECT_EQ(run_all_turns(), "<2>later stages<5><3>data<5><4>earlier stages" + prefix_size(snapshot) + "<5>");
+  add_item(Barrier::kType, {});
+  add_section(ChunkBegin{}, "more");
+  EXPECT_EQ(run_all_turns(), "<2>later stages<5><3>data<5><4><3>more<5>");
+  EXPECT_TRUE(to_text(runner->take_snapshot().value_or(Bytes())) == snapshot);
+  EXPECT_FALSE(runner->take_snapshot());
   EXPECT_EQ(runner->get_state_bytes(), snapshot.size());
   EXPECT_EQ(host.get_sandbox_count(), GetParam() ? 1 : 0);
 }
@@ -207,9 +208,9 @@ TEST_P(SectionRunnerTest, ResumesWholeSectionsAfterTheOutputWasFull) {
   add_section(RestoreBegin{});
   add_whole_section(WholeChunk{}, "ab");
   add_whole_section(WholeChunk{}, "");
-  add_whole_section(WholeBarrier{}, "earlier");
-  EXPECT_TRUE(run_all_turns() == "<2><5><3>" + std::string(kTurnBytes + 1, 'a') + std::string(kTurnBytes + 1, 'b') +
-                                     "<5><3><5><4>earlier" + prefix_size("") + "<5>");
+  add_item(Barrier::kType, {});
+  EXPECT_TRUE(run_all_turns() ==
+              "<2><5><3>" + std::string(kTurnBytes + 1, 'a') + std::string(kTurnBytes + 1, 'b') + "<5><3><5><4>");
 }
 
 TEST_P(SectionRunnerTest, FirstStageRefusesPayloadThatChangedAfterItsReceipt) {
@@ -219,6 +220,13 @@ TEST_P(SectionRunnerTest, FirstStageRefusesPayloadThatChangedAfterItsReceipt) {
   body.set_checksum(body.get_checksum());
   body.get_mutable_bytes().back() ^= 1;
   EXPECT_THAT([this] { run_all_turns(); }, ThrowsMessage<FormatError>(HasSubstr("checksum")));
+}
+
+TEST_P(SectionRunnerTest, RefusesBarrierInsideAChunk) {
+  add_section(RestoreBegin{});
+  add_item(ChunkBegin::kType, encode(ChunkBegin{}));
+  add_item(Barrier::kType, {});
+  EXPECT_THROW(run_all_turns(), FormatError);
 }
 
 TEST_P(SectionRunnerTest, RefusesTruncatedSnapshot) {
