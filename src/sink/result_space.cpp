@@ -93,11 +93,16 @@ bool TenantAccounts::set_consumers(const std::vector<ConsumerInfo>& consumers) {
   return true;
 }
 
-void TenantAccounts::set_connected_consumers(const std::set<uint64_t>& consumer_ids) {
+void TenantAccounts::set_connected_consumers(std::set<uint64_t> consumer_ids) {
+  connected_consumer_ids_ = std::move(consumer_ids);
   for (auto& [tenant, account] : accounts_) {
-    account.are_consumers_connected =
-        std::ranges::all_of(account.consumer_ids, [&](uint64_t id) { return consumer_ids.contains(id); });
+    update_connection_state(account);
   }
+}
+
+void TenantAccounts::update_connection_state(TenantAccount& account) const {
+  account.are_consumers_connected =
+      std::ranges::all_of(account.consumer_ids, [this](uint64_t id) { return connected_consumer_ids_.contains(id); });
 }
 
 void TenantAccounts::assign_consumers(const std::string& tenant, TenantAccount& account) const {
@@ -107,6 +112,7 @@ void TenantAccounts::assign_consumers(const std::string& tenant, TenantAccount& 
       account.consumer_ids.push_back(consumer.id);
     }
   }
+  update_connection_state(account);
 }
 
 SpaceShortage find_space_shortage(const LogUsage& usage, const TenantAccount& tenant, uint64_t stream_bytes,

@@ -41,12 +41,14 @@ class TenantAccounts {
   const std::map<std::string, TenantAccount>& get_accounts() const { return accounts_; }
   /// Returns whether the consumers have changed.
   bool set_consumers(const std::vector<ConsumerInfo>& consumers);
-  void set_connected_consumers(const std::set<uint64_t>& consumer_ids);
+  void set_connected_consumers(std::set<uint64_t> consumer_ids);
 
  private:
   void assign_consumers(const std::string& tenant, TenantAccount& account) const;
+  void update_connection_state(TenantAccount& account) const;
 
   std::vector<ConsumerInfo> consumers_;
+  std::set<uint64_t> connected_consumer_ids_;
   std::map<std::string, TenantAccount> accounts_;
 };
 

@@ -27,6 +27,7 @@ constexpr size_t kMaxQueryStreamCount = FinishedStreamsQuery::kMaxStreamCount;
 constexpr size_t kResumptionIntervalCount = 20;
 /// Even in a full log, an open stream without a route is offered to ingress no more often than this.
 constexpr Duration kMinIdleTime = 1s;
+constexpr Duration kIsolationTimeout = 2s;
 
 void advance_routes(WaitList<SinkRoute>& routes) {
   routes.drain([](SinkRoute& route) { route.advance(); });
@@ -57,7 +58,7 @@ Sink::Sink(const ShardContext& context, ReplicatedLog& log, const SinkSettings& 
   log.set_handler(*this);
   context.transport.register_service(Service::kConsumer, [this](std::unique_ptr<Link> link) {
     const uint64_t id = next_id_++;
-    subscriptions_[id] = std::make_unique<Subscription>(*this, id, std::move(link));
+    subscriptions_.add(id, std::make_unique<Subscription>(*this, id, std::move(link)));
   });
   maintenance_timer_.start_periodic(kMaintenanceInterval);
   apply_map();
@@ -71,9 +72,9 @@ void Sink::apply_map() {
   result_interval_ = std::min<Duration>(kResultIntervalPerShard * shard_count, kMaxResultInterval);
   const bool have_consumers_changed = accounts_.set_consumers(context_.map.get().consumers);
   // The reader of a deleted consumer must not take the deletion of its results for one before the consumer existed.
-  for (auto subscription = subscriptions_.begin(); have_consumers_changed && subscription != subscriptions_.end();) {
-    (subscription++)->second->run_maintenance();
-  }
+  // A consumer's identifier is the version of the first map that has it.
+  const uint64_t previous_version = std::exchange(map_version_, context_.map.get().version);
+  subscriptions_.review_consumers(have_consumers_changed ? 0 : previous_version + 1);
   for (const auto& partition : partitions_) {
     if (partition != nullptr) {
       partition->record_ingress_recovery();
@@ -124,9 +125,7 @@ void Sink::on_partition_acquired(PartitionId id) {
 void Sink::on_partition_lost(PartitionId id) {
   routes_by_partition_[id].drain([this](SinkRoute& route) { remove(route); });
   queries_.erase(id);
-  for (const auto& [subscription_id, subscription] : subscriptions_) {
-    subscription->drop_partition(id);
-  }
+  subscriptions_.visit_all([id](Subscription& subscription) { subscription.drop_partition(id); });
   discard_partition(std::move(partitions_[id]));
 }
 
@@ -149,9 +148,6 @@ void Sink::destroy_lost_partitions() {
 void Sink::prefetch_for_commit(PartitionId id, uint64_t key, size_t depth) const {
   if (depth == 0) {
     prefetch_bytes(partitions_[id].get(), ResultPartition::kHotBytes);
-    for (const auto& [subscription_id, subscription] : subscriptions_) {
-      subscription->prefetch_reader(id);
-    }
   } else if (get_sink_entry_kind(key) == SinkEntryKind::kResult) {
     partitions_[id]->prefetch_for_commit(depth - 1);
   }
@@ -162,15 +158,14 @@ void Sink::on_committed(PartitionId id, const EntryView& entry) {
   if (commit.result != nullptr) {
     result_count_ += commit.stream->committed.piece_index == 0 ? 1 : 0;
     result_bytes_ += entry.payload_bytes;
-  }
-  for (const auto& [subscription_id, subscription] : subscriptions_) {
-    if (commit.result != nullptr) {
-      subscription->handle_new_result(id, *commit.result, commit.cached_payload);
-    } else if (commit.consumer_id != 0) {
-      subscription->handle_cursor_commit(id, commit.consumer_id);
-    } else if (commit.has_new_gap) {
-      subscription->handle_new_gap(id);
-    }
+    subscriptions_.visit_tenant_readers(commit.stream->info.tenant, [&](Subscription& subscription) {
+      subscription.handle_new_result(id, *commit.result, commit.cached_payload);
+    });
+  } else if (commit.consumer_id != 0) {
+    subscriptions_.visit_consumer_readers(commit.consumer_id,
+                                          [id](Subscription& subscription) { subscription.handle_cursor_commit(id); });
+  } else if (commit.has_new_gap) {
+    subscriptions_.visit_all([id](Subscription& subscription) { subscription.handle_new_gap(id); });
   }
   if (commit.consumer_id != 0 && is_space_needed(compute_retention_usage(id))) {
     release_later(*partitions_[id]);
@@ -209,11 +204,11 @@ size_t Sink::release_when_writable(ResultPartition& partition, size_t max_count)
   if (log_.is_writable(id)) {
     const LogUsage usage = compute_retention_usage(id);
     EntryIndex max_index = UINT64_MAX;
-    for (const auto& [subscription_id, subscription] : subscriptions_) {
-      subscription->retry_cursor(id);
+    subscriptions_.visit_backlogged([&](Subscription& subscription) {
+      subscription.retry_cursor(id);
       // Expiry alone is no reason to leave a gap in a read.
-      max_index = is_space_needed(usage) ? max_index : std::min(max_index, subscription->get_active_position(id));
-    }
+      max_index = is_space_needed(usage) ? max_index : std::min(max_index, subscription.get_active_position(id));
+    });
     partition.record_ingress_recovery();
     count = partition.release_results(scale_retention(settings_.retention, usage), max_index, max_count);
     count += partition.renew_stream_entries(max_count - count);
@@ -315,8 +310,21 @@ void Sink::on_log_writable() {
 }
 
 void Sink::on_leadership_proved(PartitionId id, TimePoint request_time) {
-  for (auto subscription = subscriptions_.begin(); subscription != subscriptions_.end();) {
-    (subscription++)->second->handle_leadership_proof(id, request_time);
+  subscriptions_.handle_leadership_proof(id, request_time);
+}
+
+void Sink::drop_isolated_partitions() {
+  if (context_.loop.get_time() - context_.map.get_confirmation_time() < kIsolationTimeout) {
+    return;
+  }
+  std::vector<PartitionId> isolated_ids;
+  for (const auto& partition : partitions_) {
+    if (partition != nullptr && log_.is_follower_stalled(partition->get_id(), kIsolationTimeout)) {
+      isolated_ids.push_back(partition->get_id());
+    }
+  }
+  if (!isolated_ids.empty()) {
+    subscriptions_.visit_all([&](Subscription& subscription) { subscription.drop_isolated_partitions(isolated_ids); });
   }
 }
 
@@ -326,12 +334,8 @@ void Sink::run_maintenance() {
   resumption_count_ = 0;
   // Those that get space go last, so that all take turns.
   waiting_routes_.drain_while_ready(SIZE_MAX, [](SinkRoute& route) { return route.advance(); });
-  std::set<uint64_t> consumer_ids;
-  for (auto subscription = subscriptions_.begin(); subscription != subscriptions_.end();) {
-    consumer_ids.insert(subscription->second->get_consumer_id());
-    (subscription++)->second->run_maintenance();
-  }
-  accounts_.set_connected_consumers(consumer_ids);
+  subscriptions_.visit_backlogged([](Subscription& subscription) { subscription.retry_cursors(); });
+  drop_isolated_partitions();
   const uint64_t round = maintenance_count_ / kBusyReleaseIntervalCount;
   for (size_t id = maintenance_count_++ % kBusyReleaseIntervalCount; id < partitions_.size();
        id += kBusyReleaseIntervalCount) {
@@ -379,7 +383,7 @@ nlohmann::json Sink::describe_status() const {
   }
   return {{"stream_count", routes_.size()},
           {"stored_stream_count", stored_stream_count},
-          {"subscription_count", subscriptions_.size()},
+          {"subscription_count", subscriptions_.get_count()},
           {"suspension_count", suspension_count_},
           {"result_count", result_count_},
           {"result_bytes", result_bytes_},

@@ -8,7 +8,7 @@
 #include "sink/finished_stream_query.h"
 #include "sink/sink_role.h"
 #include "sink/sink_route.h"
-#include "sink/subscription.h"
+#include "sink/subscription_index.h"
 
 namespace eagerpipe {
 
@@ -39,7 +39,7 @@ class Sink final : public Role, LogHandler {
 
   void add_to_partition(SinkRoute& route) { routes_by_partition_[route.get_partition()].push(route); }
   void remove(SinkRoute& route) { routes_.erase(route.get_id()); }
-  void remove_subscription(uint64_t id) { subscriptions_.erase(id); }
+  SubscriptionIndex& get_subscriptions() { return subscriptions_; }
 
  private:
   bool load_partition(PartitionId id, size_t max_count) override;
@@ -53,6 +53,9 @@ class Sink final : public Role, LogHandler {
 
   void apply_map();
   void run_maintenance();
+  /// A shard that reaches neither a leader nor a partition's follower may have been replaced. A client that waits for
+  /// new results must then look for a newer map.
+  void drop_isolated_partitions();
   void release_later(ResultPartition& partition);
   /// Releases a bounded number of results, and continues in the next iteration.
   void release_due_partitions();
@@ -77,6 +80,7 @@ class Sink final : public Role, LogHandler {
   std::vector<WaitList<SinkRoute, ResultPartition>> routes_by_partition_;
   /// Their destruction is spread over iterations, because it takes time in proportion to their results.
   std::vector<std::unique_ptr<ResultPartition>> lost_partitions_;
+  uint64_t map_version_ = 0;
   uint64_t maintenance_count_ = 0;
   /// The suspended routes that have resumed since the last maintenance.
   size_t resumption_count_ = 0;
@@ -98,7 +102,7 @@ class Sink final : public Role, LogHandler {
   WaitList<SinkRoute> reporting_routes_;
   uint64_t next_id_ = 0;
   std::map<uint64_t, std::unique_ptr<SinkRoute>> routes_;
-  std::map<uint64_t, std::unique_ptr<Subscription>> subscriptions_;
+  SubscriptionIndex subscriptions_{accounts_, partitions_.size()};
 
   MapView::Subscription map_subscription_;
   Timer report_timer_;

@@ -18,7 +18,6 @@ constexpr size_t kHeaderBytes = 128;
 /// Bounds the results that a stream filter skips in one iteration.
 constexpr size_t kMaxStepCount = 4096;
 constexpr size_t kMaxListSize = 1024;
-constexpr Duration kIsolationTimeout = 2s;
 constexpr Duration kActiveReadTimeout = 2s;
 
 }  // namespace
@@ -69,6 +68,7 @@ void Subscription::subscribe(Subscribe request) {
     return;
   }
   channel_ = link_->open_channel(id_, *this);
+  sink_.get_subscriptions().index_request(*this);
 }
 
 std::string Subscription::check_consumer() const {
@@ -93,35 +93,32 @@ std::string Subscription::check_consumer() const {
 
 void Subscription::refuse(const std::string& message) {
   link_->send(SubscriptionRefused{message});
-  sink_.remove_subscription(id_);
+  sink_.get_subscriptions().remove(id_);
 }
 
-void Subscription::run_maintenance() {
+void Subscription::review_consumer() {
   if (const std::string error = check_consumer(); !error.empty()) {
     refuse(error);
-    return;
   }
-  for (auto& [partition, cursor] : pending_cursors_) {
-    append_cursor(partition, cursor);
-  }
-  drop_isolated_partitions();
 }
 
-/// A shard that reaches neither a leader nor a partition's follower may have been replaced. A client that waits for new
-/// results must then look for a newer map.
-void Subscription::drop_isolated_partitions() {
-  const ShardContext& context = sink_.get_context();
-  if (!transfers_.empty() || !ready_partitions_.empty() ||
-      context.loop.get_time() - context.map.get_confirmation_time() < kIsolationTimeout) {
+void Subscription::drop_isolated_partitions(std::span<const PartitionId> partitions) {
+  if (has_unsent_results()) {
     return;
   }
-  std::set<PartitionId> partitions;
-  for (const auto& [partition, reader] : readers_) {
-    if (sink_.get_log().is_follower_stalled(partition, kIsolationTimeout)) {
-      partitions.insert(partition);
+  for (const PartitionId partition : partitions) {
+    if (readers_.contains(partition)) {
+      drop_partition(partition);
     }
   }
-  std::ranges::for_each(partitions, [this](PartitionId partition) { drop_partition(partition); });
+}
+
+void Subscription::retry_cursors() {
+  if (std::exchange(has_unlogged_cursors_, false)) {
+    for (auto& [partition, cursor] : pending_cursors_) {
+      append_cursor(partition, cursor);
+    }
+  }
 }
 
 void Subscription::retry_cursor(PartitionId partition) {
@@ -148,8 +145,11 @@ void Subscription::start_reading(const PartitionCursor& cursor) {
     return;
   }
   const ResultPartition* partition = find_partition(cursor);
-  unproved_reads_[cursor.partition] = {sink_.get_log().request_leadership_proof(cursor.partition),
-                                       partition == nullptr ? cursor.index : 0};
+  UnprovedRead& read = unproved_reads_[cursor.partition];
+  read.subscription = this;
+  read.request_time = sink_.get_log().request_leadership_proof(cursor.partition);
+  read.unknown_index = partition == nullptr ? cursor.index : 0;
+  sink_.get_subscriptions().wait_for_proof(cursor.partition, read);
   if (partition == nullptr) {
     return;
   }
@@ -168,11 +168,8 @@ void Subscription::start_reading(const PartitionCursor& cursor) {
   queue_reader(cursor.partition, reader);
 }
 
-void Subscription::handle_leadership_proof(PartitionId partition, TimePoint request_time) {
+void Subscription::handle_leadership_proof(PartitionId partition) {
   const auto read = unproved_reads_.find(partition);
-  if (read == unproved_reads_.end() || read->second.request_time > request_time) {
-    return;
-  }
   if (read->second.unknown_index != 0) {
     refuse(fmt::format(
         "cursor {} is outside the indexes of sink partition {}: it is from another cluster, or this cluster was "
@@ -207,6 +204,10 @@ void Subscription::append_cursor(PartitionId partition, PendingCursor& cursor) {
       check_consumer().empty()) {
     cursor.is_appended = sink_.find_partition(partition)->append_cursor(request_.consumer_id, cursor.index);
   }
+  if (!cursor.is_appended) {
+    has_unlogged_cursors_ = true;
+    sink_.get_subscriptions().record_backlog(*this);
+  }
 }
 
 EntryIndex Subscription::get_active_position(PartitionId partition) const {
@@ -222,10 +223,10 @@ EntryIndex Subscription::get_active_position(PartitionId partition) const {
   return reader->second.is_queued ? reader->second.position : UINT64_MAX;
 }
 
-void Subscription::handle_cursor_commit(PartitionId partition, uint64_t consumer_id) {
+void Subscription::handle_cursor_commit(PartitionId partition) {
   const auto pending = pending_cursors_.find(partition);
-  if (consumer_id == request_.consumer_id && pending != pending_cursors_.end()) {
-    const EntryIndex index = sink_.find_partition(partition)->get_cursor(consumer_id);
+  if (pending != pending_cursors_.end()) {
+    const EntryIndex index = sink_.find_partition(partition)->get_cursor(request_.consumer_id);
     committed_cursors_.cursors.push_back({partition, std::min(index, pending->second.index)});
     if (index >= pending->second.index) {
       pending_cursors_.erase(pending);
@@ -236,8 +237,7 @@ void Subscription::handle_cursor_commit(PartitionId partition, uint64_t consumer
 
 void Subscription::handle_new_result(PartitionId partition, const ResultRecord& result, const Slice& cached_payload) {
   const auto reader = readers_.find(partition);
-  if (reader == readers_.end() || reader->second.is_queued ||
-      (!request_.tenant.empty() && request_.tenant != result.stream->info.tenant)) {
+  if (reader == readers_.end() || reader->second.is_queued) {
     return;
   }
   // New results leave half of the credit to the partitions that have a backlog.
@@ -272,6 +272,7 @@ void Subscription::queue_reader(PartitionId partition, Reader& reader) {
 }
 
 void Subscription::schedule_results() {
+  sink_.get_subscriptions().record_backlog(*this);
   if (sink_.get_context().loop.get_time() >= next_result_time_) {
     task_.schedule();
   } else if (!result_timer_.is_active()) {
@@ -323,7 +324,7 @@ void Subscription::send_output() {
     link_->send(CursorsCommitted{{first, cursors.end()}});
     cursors.erase(first, cursors.end());
   }
-  if (!transfers_.empty() || !ready_partitions_.empty()) {
+  if (has_unsent_results()) {
     next_result_time_ = sink_.get_context().loop.get_time() + sink_.get_result_interval();
   }
   send_transfers();
@@ -486,11 +487,11 @@ void Subscription::on_reply(MessageType type, ByteView /*body*/) {
 }
 
 void Subscription::on_link_closed(const LinkError& /*error*/) {
-  sink_.remove_subscription(id_);
+  sink_.get_subscriptions().remove(id_);
 }
 
 void Subscription::on_sender_closed(bool /*is_link_lost*/) {
-  sink_.remove_subscription(id_);
+  sink_.get_subscriptions().remove(id_);
 }
 
 }  // namespace eagerpipe

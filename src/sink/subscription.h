@@ -4,9 +4,11 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include "base/ring_queue.h"
 #include "protocol/consumer_messages.h"
@@ -18,29 +20,39 @@ class Sink;
 
 /// One consumer's link to this shard: sends it committed results, round robin over its partitions, and logs its
 /// cursors. It reads only what its channel can take, so a paused consumer holds no memory of others (I3).
-class Subscription final : LinkHandler, SenderHandler {
+class Subscription final : public WaitListHook<>, LinkHandler, SenderHandler {
  public:
+  /// A ReadPartitions for which this shard has not yet proved that it leads the partition.
+  struct UnprovedRead : WaitListHook<> {
+    Subscription* subscription = nullptr;
+    TimePoint request_time;
+    /// The cursor's index if it was outside the partition's indexes, and otherwise 0.
+    EntryIndex unknown_index = 0;
+  };
+
   Subscription(Sink& sink, uint64_t id, std::unique_ptr<Link> link);
 
-  uint64_t get_consumer_id() const { return request_.consumer_id; }
-  void prefetch_reader(PartitionId partition) const {
-    const auto reader = readers_.find(partition);
-    prefetch_object(reader == readers_.end() ? nullptr : &reader->second);
-  }
-  /// A reader that has caught up gets `cached_payload`, if that is the whole result, without a read of the log.
+  const Subscribe& get_request() const { return request_; }
+  /// It has results to send, or cursors that the log has not taken.
+  bool has_backlog() const { return has_unsent_results() || has_unlogged_cursors_; }
+  /// `result` is of a tenant that it reads. A reader that has caught up gets `cached_payload`, if that is the whole
+  /// result, without a read of the log.
   void handle_new_result(PartitionId partition, const ResultRecord& result, const Slice& cached_payload);
   void handle_new_gap(PartitionId partition);
   /// The position in `partition` of a read that is behind and advancing, or else the maximum.
   EntryIndex get_active_position(PartitionId partition) const;
-  void handle_cursor_commit(PartitionId partition, uint64_t consumer_id);
-  /// May destroy this object.
-  void handle_leadership_proof(PartitionId partition, TimePoint request_time);
+  void handle_cursor_commit(PartitionId partition);
+  /// Answers the partition's UnprovedRead. May destroy this object.
+  void handle_leadership_proof(PartitionId partition);
   /// Stops reading `partition`, and tells the consumer if it was reading or committing it.
   void drop_partition(PartitionId partition);
+  /// Drops those of `partitions` for whose new results it waits.
+  void drop_isolated_partitions(std::span<const PartitionId> partitions);
+  /// These retry the cursors that the log could not take.
   void retry_cursor(PartitionId partition);
-  /// Retries the cursors that the log could not take, ends the subscription of a deleted consumer, and drops the
-  /// partitions that may have a new primary.
-  void run_maintenance();
+  void retry_cursors();
+  /// Destroys this object if the map no longer permits its consumer.
+  void review_consumer();
 
  private:
   struct Reader {
@@ -71,13 +83,6 @@ class Subscription final : LinkHandler, SenderHandler {
     uint64_t get_unreserved_bytes() const { return header.byte_count - read_offset + bytes.size() - reserved_bytes; }
   };
 
-  /// A ReadPartitions for which this shard has not yet proved that it leads the partition.
-  struct UnprovedRead {
-    TimePoint request_time;
-    /// The cursor's index if it was outside the partition's indexes, and otherwise 0.
-    EntryIndex unknown_index = 0;
-  };
-
   struct PendingCursor {
     EntryIndex index = 0;
     bool is_appended = false;
@@ -97,10 +102,10 @@ class Subscription final : LinkHandler, SenderHandler {
   /// primary or from other data, so reading after it could skip results (I15).
   const ResultPartition* find_partition(const PartitionCursor& cursor) const;
   void start_reading(const PartitionCursor& cursor);
-  void drop_isolated_partitions();
   void commit_cursor(const PartitionCursor& cursor);
   void append_cursor(PartitionId partition, PendingCursor& cursor);
 
+  bool has_unsent_results() const { return !transfers_.empty() || !ready_partitions_.empty(); }
   void queue_reader(PartitionId partition, Reader& reader);
   void schedule_results();
   /// The credit that transfers_ have reserved.
@@ -127,7 +132,7 @@ class Subscription final : LinkHandler, SenderHandler {
   Subscribe request_;
 
   absl::flat_hash_map<PartitionId, Reader> readers_;
-  absl::flat_hash_map<PartitionId, UnprovedRead> unproved_reads_;
+  absl::node_hash_map<PartitionId, UnprovedRead> unproved_reads_;
   RingQueue<PartitionId> ready_partitions_;
   RingQueue<std::unique_ptr<Transfer>> transfers_;
   /// The sum of Transfer::reserved_bytes.
@@ -137,6 +142,7 @@ class Subscription final : LinkHandler, SenderHandler {
   std::set<PartitionId> unavailable_partitions_;
 
   std::map<PartitionId, PendingCursor> pending_cursors_;
+  bool has_unlogged_cursors_ = false;
   CursorsCommitted committed_cursors_;
   Task task_;
   /// New results wait until this time. A backlog does not.
