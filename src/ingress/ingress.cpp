@@ -12,6 +12,8 @@ namespace {
 /// Streams are maintained group by group, so that their barriers are spread. A visit costs several cache misses.
 constexpr Duration kMaintenanceInterval = 10ms;
 constexpr uint64_t kMaintenanceGroupCount = 40;
+/// The mean per maintenance interval, which takes about a tenth of it, however many writers wait.
+constexpr size_t kMaxFailedRetryCount = 1024;
 /// A log of version 0.1.0 can have a million finished streams to pack.
 constexpr size_t kMaxPackCount = 512;
 constexpr double kMaxQuarantinesPerSecond = 1;
@@ -436,15 +438,23 @@ void Ingress::on_leadership_proved(PartitionId partition, TimePoint request_time
   retry_task_.schedule();
 }
 
-void Ingress::resume_writers(size_t max_retry_count) {
+size_t Ingress::resume_writers(size_t max_retry_count) {
+  size_t blocked_count = 0;
+  const auto count_attempt = [&](bool has_progress) {
+    blocked_count += has_progress ? 0 : 1;
+    return has_progress;
+  };
   // Records and checkpoints go first, because they let streams continue and free space.
-  unwritten_records_.drain_while_ready(max_retry_count, [](StreamLog& log) { return log.write_record(); });
-  unwritable_routes_.drain_while_ready(max_retry_count, [this](IngressRoute& route) {
+  unwritten_records_.drain_while_ready(max_retry_count,
+                                       [&](StreamLog& log) { return count_attempt(log.write_record()); });
+  unwritable_routes_.drain_while_ready(max_retry_count, [&](IngressRoute& route) {
     const bool is_writable = log_.is_writable(route.get_partition());
     route.read_feedback();
-    return is_writable;
+    return count_attempt(is_writable);
   });
-  unwritable_sessions_.drain_while_ready(max_retry_count, [](TapSession& session) { return session.read_items(); });
+  unwritable_sessions_.drain_while_ready(max_retry_count,
+                                         [&](TapSession& session) { return count_attempt(session.read_items()); });
+  return blocked_count;
 }
 
 void Ingress::retry_opening_sessions() {
@@ -456,7 +466,11 @@ void Ingress::run_maintenance() {
   const Duration next_delay = streams_.empty() ? kLoadControl.interval : kMaintenanceInterval;
   maintenance_timer_.start_after(next_delay);
   // This reaches the writers behind those that wait for a slow holder, and those whose partition is lost.
-  resume_writers(SIZE_MAX);
+  if (maintenance_count_ >= next_sweep_index_) {
+    next_sweep_index_ = maintenance_count_ + 1 + resume_writers(SIZE_MAX) / kMaxFailedRetryCount;
+  } else {
+    resume_writers(kMaxConsecutiveBlockedWrites);
+  }
   ++maintenance_count_;
   recovery_slots_.set_stream_count(streams_.size());
   const uint64_t group_count = kMaintenanceGroupCount / (log_.get_used_bytes() > log_.get_capacity_bytes() / 2 ? 4 : 1);

@@ -149,7 +149,8 @@ class Ingress final : public Role, LogHandler {
   void retry_opening_sessions();
   /// Includes those of which this shard is a backup.
   size_t count_held_partitions() const;
-  void resume_writers(size_t max_retry_count);
+  /// Returns the number of writers that still had to wait.
+  size_t resume_writers(size_t max_retry_count);
   void run_maintenance();
   void report_slow_hop(const RouteReset& reset);
   std::vector<NodeSelector::RoutedStream> list_streams(ShardId first_hop);
@@ -183,6 +184,8 @@ class Ingress final : public Role, LogHandler {
   uint64_t epoch_counter_ = 0;
   uint64_t next_id_ = 0;
   uint64_t maintenance_count_ = 0;
+  /// The maintenance that next retries all writers.
+  uint64_t next_sweep_index_ = 0;
   std::vector<bool> is_primary_;
   /// As of each partition's latest maintenance.
   std::set<PartitionId> backlogged_partitions_;

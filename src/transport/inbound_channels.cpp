@@ -229,7 +229,8 @@ InboundChannels::~InboundChannels() {
 }
 
 std::unique_ptr<ChannelReceiver> InboundChannels::open(uint32_t id) {
-  if (channels_.size() >= context_.settings.max_channels_per_link) {
+  // A link between nodes can have a channel for each stream of a shard, and admission limits those.
+  if (pending_channels_.get_account() != nullptr && channels_.size() >= context_.settings.max_channels_per_link) {
     throw FormatError(fmt::format("the link exceeds transport.max_channels_per_link = {}", channels_.size()));
   }
   if (channels_.find(id) != nullptr) {

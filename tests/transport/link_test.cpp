@@ -200,9 +200,20 @@ TEST_F(LinkTest, QueueDelayFollowsAPausedPeer) {
   EXPECT_LT(link.link->get_queue_delay(), 1ms);
 }
 
-TEST_F(LinkTest, TooManyChannelsCloseTheLink) {
+TEST_F(LinkTest, ChannelLimitDoesNotApplyToNodes) {
   TestNode strict_server(simulation, "strict", {.settings = {.max_channels_per_link = 3}});
   TestLink& strict_link = client.connect(strict_server);
+  for (uint64_t key = 0; key < 4; ++key) {
+    strict_link.open(key).send(1000);
+  }
+  ASSERT_TRUE(simulation.run_until([&] { return strict_server.get_received_bytes(3) == 1000; }));
+  EXPECT_FALSE(strict_link.error);
+}
+
+TEST_F(LinkTest, TooManyChannelsCloseTheLinkOfAClient) {
+  TestNode strict_server(simulation, "strict", {.settings = {.max_channels_per_link = 3}});
+  TestNode tap(simulation, "tap", {.credential = "secret/acme"});
+  TestLink& strict_link = tap.connect(strict_server);
   for (uint64_t key = 0; key < 4; ++key) {
     strict_link.open(key);
   }
