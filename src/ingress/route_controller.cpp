@@ -17,6 +17,7 @@ using enum RouteState;
 /// A route that makes no progress for this long gives up its recovery slot and its cached input.
 constexpr Duration kSlowRouteTime = 2 * kLoadControl.interval;
 constexpr Duration kRouteRetryInterval = kLoadControl.interval;
+constexpr Duration kMinReplayDelay = kLoadControl.max_replay_time;
 
 }  // namespace
 
@@ -56,6 +57,7 @@ void RouteController::handle_deadline() {
     keeps_healthy_hops_ = stream_.has_pending_chunk();
     handle_reset({.message = "the sink closed the route"});
   } else {
+    is_lazy_ = is_lazy_ && state_ != kIdle;
     transition(kQueued);
     open_route();
   }
@@ -109,13 +111,18 @@ void RouteController::open_route() {
   const bool has_no_chunk = log_.get_record().isolated_stages != 0
                                 ? log_.get_accepted_position().next_sequence == first_sequence
                                 : log_.find_chunk(first_sequence) == nullptr;
-  const bool may_wait = is_suspended_ ? !stream_.has_pending_chunk() : is_lazy_ && has_no_chunk && !has_old_code();
+  const bool may_wait = is_suspended_ ? !stream_.has_pending_chunk()
+                                      : is_lazy_ && (has_no_chunk || !stream_.has_pending_chunk()) && !has_old_code();
   // A loss is reported at once. After a mere restart, routes for all idle streams could exceed the stages' memory.
   const bool may_have_lost_chunks =
       log_.awaits_truncation() ||
       (stream_.needs_sink_position() && map.ingress_partitions[log_.get_partition()].history != 0);
   if (may_wait && !may_have_lost_chunks && !log_.get_appended_position().is_closed) {
     transition(kIdle);
+    if (!is_suspended_ && !has_no_chunk) {
+      // The replays of the streams that wait for a result go first. This one still needs a checkpoint, to free the log.
+      deadline_timer_.start_after(draw_delay(context.loop, kMinReplayDelay, 2 * kMinReplayDelay));
+    }
     return;
   }
   if (!log_.is_committed()) {

@@ -147,7 +147,7 @@ class RouteController {
   uint32_t failure_count_ = 0;
   uint32_t stage_failure_count_ = 0;
   float state_fraction_ = 0;
-  /// After a failure, an idle stream waits for its next chunk, which spreads the reroutes.
+  /// After a failure, a stream that has all its results waits for its next chunk, which spreads the reroutes.
   bool is_lazy_ = false;
   /// For the next RouteOpen.
   bool keeps_healthy_hops_ = false;

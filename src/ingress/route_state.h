@@ -9,7 +9,7 @@ namespace eagerpipe {
 
 /// The life cycle of a stream's route on its ingress primary.
 enum class RouteState : uint8_t {
-  /// The stream has no route, and needs none until its next chunk.
+  /// The stream has no route, and needs none until its next chunk, or a deadline for its next checkpoint.
   kIdle,
   /// An attempt has failed, and the next waits for a deadline.
   kBackoff,
