@@ -58,6 +58,7 @@ class Ingress final : public Role, LogHandler {
   Admission& get_admission() { return admission_; }
   LogAdmission& get_log_admission() { return log_admission_; }
   RecoverySlots& get_recovery_slots() { return recovery_slots_; }
+  ReplayBudget& get_replay_budget() { return replay_budget_; }
   WaitList<StreamLog>& get_unwritten_records() { return unwritten_records_; }
   IngressCounters& get_counters() { return counters_; }
   /// Limits the tenant's rate of quarantines, so that a broken stage does not discard whole streams at once.
@@ -196,6 +197,7 @@ class Ingress final : public Role, LogHandler {
   LogAdmission log_admission_;
   RateMeter<10000> preventive_isolation_rate_;
   RecoverySlots recovery_slots_;
+  ReplayBudget replay_budget_;
   TombstoneTable tombstones_;
   AcceptedLinks tap_links_;
   AcceptedLinks feedback_links_;

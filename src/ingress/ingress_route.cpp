@@ -15,10 +15,11 @@ namespace {
 constexpr uint64_t kMaxComparisonUsePercent = 110;
 /// Less input is quick to replay.
 constexpr uint64_t kLargeInputBytes = 1U << 20;
-/// A checkpoint that is this many times smaller than its input costs little, and shortens the replay and the backfill
-/// of a partition move.
-constexpr uint64_t kNegligibleStateRatio = 200;
-/// A higher ratio saves 2% of the CPU time, and doubles the stall after a failure (journal/recovery.md).
+/// A checkpoint that is this many times smaller than its input takes hardly any bandwidth, so it does not wait for the
+/// replay budget. It shortens the replay and the backfill of a partition move.
+constexpr uint64_t kNegligibleStateRatio = 100;
+constexpr Duration kMaxNegligibleInterval = 1500ms;
+/// The replay budget may ask for no more. A stream whose state is that large is bounded by stage time instead.
 constexpr uint64_t kInputPerCheckpointByte = 10;
 /// A stage works for this many times the duration of a checkpoint before the next is due, within limits that hold
 /// whatever the size of the state (P3). The lower one is for the replay after a planned change of a primary.
@@ -126,7 +127,9 @@ void IngressRoute::send_barrier() {
                                        CheckpointAssembler(stream_.get_context().pool, stream_.get_ingress().get_log(),
                                                            log.get_partition(), controller_.get_hops().size(), *this));
   has_ended_comparison_ |= barrier_->ends_comparison;
-  barrier_time_ = stream_.get_context().loop.get_time();
+  const TimePoint now = stream_.get_context().loop.get_time();
+  barrier_->interval = {now - std::exchange(barrier_time_, now),
+                        position.byte_count - log.get_checkpoint().position.byte_count};
   barrier_sequence_ = next_sequence_;
   stage_times_.clear();
   replay_time_ = {};
@@ -245,12 +248,10 @@ bool IngressRoute::is_checkpoint_due() const {
     return true;
   }
   const uint64_t expected_bytes = was_refused ? barrier_bytes_ : checkpoint.byte_count;
-  // A checkpoint costs about as much as a small chunk, and less if it shares that chunk's frames.
-  const Duration large_input_interval = input_bytes >= kNegligibleStateRatio * expected_bytes ? 100ms : 1s;
-  const Duration interval = input_bytes >= kLargeInputBytes ? large_input_interval : (is_after_chunk_ ? 1500ms : 3s);
   // A backlog enters the route at once. Without barriers in it, another reroute would replay all of it.
   const bool is_in_backlog = stream_.is_recovering() && next_sequence_ >= stream_.get_result_count();
-  if (((age >= interval || is_in_backlog) && input_bytes >= kInputPerCheckpointByte * expected_bytes) ||
+  if ((input_bytes >= kInputPerCheckpointByte * expected_bytes &&
+       (is_in_backlog || is_interval_over({age, input_bytes, expected_bytes}))) ||
       (age >= 1s && controller_.needs_new_route())) {
     return true;
   }
@@ -261,6 +262,18 @@ bool IngressRoute::is_checkpoint_due() const {
   const uint64_t new_input_bytes = position.byte_count - std::max(barrier_offset_, checkpoint.position.byte_count);
   return age >= (new_input_bytes > expected_bytes / 2 ? 100ms : 3s) &&
          (log_age_bytes > max_log_age_bytes || !log.has_space(get_partition(), get_state_reserve_bytes(log)));
+}
+
+bool IngressRoute::is_interval_over(ReplayBudget::Interval interval) const {
+  // A checkpoint directly after a chunk leaves nothing to replay until the next, so it is worth waiting for.
+  const int divisor = is_after_chunk_ ? 1 : 2;
+  if (interval.input_bytes >= kNegligibleStateRatio * interval.checkpoint_bytes &&
+      interval.duration >= (interval.input_bytes >= kLargeInputBytes ? 100ms : kMaxNegligibleInterval * divisor)) {
+    return true;
+  }
+  interval.duration /= divisor;
+  interval.input_bytes /= divisor;
+  return stream_.get_ingress().get_replay_budget().is_checkpoint_due(interval);
 }
 
 void IngressRoute::prefetch_for_input(size_t depth) const {
@@ -354,6 +367,9 @@ void IngressRoute::log_checkpoint() {
   Checkpoint& checkpoint = barrier_->checkpoint;
   controller_.get_poison_detector().handle_checkpoint();
   barrier_bytes_ = checkpoint.byte_count = barrier_->assembler.get_byte_count();
+  barrier_->interval.checkpoint_bytes = checkpoint.byte_count;
+  stream_.get_ingress().get_replay_budget().record_checkpoint(barrier_->interval,
+                                                              stream_.get_context().loop.get_time());
   if (EntryWriter* writer = barrier_->assembler.get_writer(); writer == nullptr) {
     controller_.handle_discarded_checkpoint();
   } else {

@@ -5,6 +5,7 @@
 
 #include "base/containers.h"
 #include "ingress/checkpoint_assembler.h"
+#include "ingress/replay_budget.h"
 #include "ingress/stream_log.h"
 
 namespace eagerpipe {
@@ -57,6 +58,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
     Checkpoint checkpoint;
     bool ends_comparison = false;
     CheckpointAssembler assembler;
+    ReplayBudget::Interval interval;
     /// When the first stage's offer arrived.
     std::optional<TimePoint> arrival_time;
   };
@@ -84,6 +86,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   /// Whether other code has written the stream's results, and the next chunk is the first without a whole one.
   bool is_at_end_of_comparison() const;
   bool is_checkpoint_due() const;
+  /// `interval` began at the latest barrier.
+  bool is_interval_over(ReplayBudget::Interval interval) const;
   /// Only more input frees a checkpoint, so one that is not clearly smaller than the entries that it releases may fill
   /// only half of the log.
   bool is_worth_storing(uint64_t checkpoint_bytes, const StreamPosition& position) const;

@@ -1,6 +1,7 @@
 // The input between two checkpoints of one stream, in virtual time.
 #include <gtest/gtest.h>
 
+#include "ingress/replay_budget.h"
 #include "sim/cluster/cluster.h"
 #include "sim/cluster/virtual_time_logger.h"
 
@@ -50,13 +51,20 @@ double measure_checkpoint_interval_mib(uint32_t snapshot_bytes) {
   return (count_chunks_until_checkpoint(2) - first_chunk_count) * kChunkMiB;
 }
 
-TEST(CheckpointTest, IsDueAfter10TimesTheSnapshotSize) {
-  EXPECT_NEAR(measure_checkpoint_interval_mib(400U << 10), 4, kChunkMiB);
-  EXPECT_NEAR(measure_checkpoint_interval_mib(810U << 10), 8, kChunkMiB);
+TEST(CheckpointTest, WaitsFor10TimesTheSnapshotSize) {
+  EXPECT_NEAR(measure_checkpoint_interval_mib(810U << 10), 8 + kChunkMiB, kChunkMiB);
+  EXPECT_NEAR(measure_checkpoint_interval_mib(1220U << 10), 12 + kChunkMiB, kChunkMiB);
 }
 
-TEST(CheckpointTest, IsDueAtMostOncePerSecondUnlessTheSnapshotIsNegligible) {
-  EXPECT_NEAR(measure_checkpoint_interval_mib(170U << 10), 10 * kChunkMiB, kChunkMiB);
+TEST(CheckpointTest, IsDueWhenTheMeanReplayReachesTheBudget) {
+  for (const uint32_t snapshot_bytes : {170U << 10, 400U << 10}) {
+    EXPECT_NEAR(measure_checkpoint_interval_mib(snapshot_bytes), 2 * ReplayBudget::kBudgetS * 10 * kChunkMiB,
+                2 * kChunkMiB);
+  }
+}
+
+TEST(CheckpointTest, NegligibleSnapshotDoesNotWaitForTheBudget) {
+  EXPECT_LE(measure_checkpoint_interval_mib(1000), 1 + kChunkMiB);
 }
 
 }  // namespace
