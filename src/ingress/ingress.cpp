@@ -9,9 +9,12 @@
 namespace eagerpipe {
 namespace {
 
-/// Streams are maintained group by group, so that their barriers are spread. A visit costs several cache misses.
+/// Streams are maintained group by group, so that no iteration takes long. A visit costs several cache misses.
 constexpr Duration kMaintenanceInterval = 10ms;
 constexpr uint64_t kMaintenanceGroupCount = 40;
+/// Barriers that leave together let their snapshots share writes. A stage has also finished the deferred work of the
+/// last chunk by then, such as hashing, along with that of other streams.
+constexpr Duration kBarrierBatchDelay = 100ms;
 /// The mean per maintenance interval, which takes about a tenth of it, however many writers wait.
 constexpr size_t kMaxFailedRetryCount = 1024;
 /// A log of version 0.1.0 can have a million finished streams to pack.
@@ -120,6 +123,8 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
       streams_by_partition_(is_primary_.size()),
       retry_task_(context.loop, [this] { retry_opening_sessions(); }),
       map_subscription_(context.map, [this] { retry_task_.schedule(); }),
+      barrier_timer_(context.loop,
+                     [this] { barrier_batch_.drain([](IngressRoute& route) { route.send_batched_barrier(); }); }),
       maintenance_timer_(context.loop, [this] { run_maintenance(); }) {
   log.set_handler(*this);
   maintenance_timer_.start_after(kMaintenanceInterval);
@@ -455,6 +460,13 @@ size_t Ingress::resume_writers(size_t max_retry_count) {
   unwritable_sessions_.drain_while_ready(max_retry_count,
                                          [&](TapSession& session) { return count_attempt(session.read_items()); });
   return blocked_count;
+}
+
+void Ingress::add_to_barrier_batch(IngressRoute& route) {
+  barrier_batch_.push(route);
+  if (!barrier_timer_.is_active()) {
+    barrier_timer_.start_after(kBarrierBatchDelay);
+  }
 }
 
 void Ingress::retry_opening_sessions() {

@@ -105,6 +105,8 @@ class Ingress final : public Role, LogHandler {
     unwritable_sessions_.charge(session, byte_count);
   }
   void retry_when_writable(IngressRoute& route) { unwritable_routes_.push(route); }
+  /// Leads to IngressRoute::send_batched_barrier.
+  void add_to_barrier_batch(IngressRoute& route);
   void remove_session(uint64_t id) { sessions_.erase(id); }
 
  private:
@@ -206,6 +208,7 @@ class Ingress final : public Role, LogHandler {
   std::vector<Leadership> leaderships_{is_primary_.size()};
   FairScheduler<TapSession> unwritable_sessions_{kLoadControl.min_excess_write_percent};
   WaitList<IngressRoute> unwritable_routes_;
+  WaitList<IngressRoute, BarrierBatchTag> barrier_batch_;
   WaitList<StreamLog> unwritten_records_;
   std::map<uint64_t, std::unique_ptr<TapSession>> sessions_;
   std::map<uint64_t, std::unique_ptr<FeedbackAcceptor>> feedback_acceptors_;
@@ -220,6 +223,7 @@ class Ingress final : public Role, LogHandler {
 
   Task retry_task_;
   MapView::Subscription map_subscription_;
+  Timer barrier_timer_;
   Timer maintenance_timer_;
 };
 

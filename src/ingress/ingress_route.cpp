@@ -81,7 +81,7 @@ void IngressRoute::send_sections() {
 
 bool IngressRoute::begin_section() {
   const StreamLog& log = stream_.get_log();
-  const bool has_barrier = is_checkpoint_due();
+  const bool has_barrier = review_checkpoint();
   is_after_chunk_ = false;
   // A full sink needs the space of the compared results for a new one, so their checkpoint must come first.
   const bool is_held = stream_.is_held(next_sequence_) || (barrier_ && is_at_end_of_comparison());
@@ -118,7 +118,14 @@ bool IngressRoute::begin_section() {
   return true;
 }
 
+void IngressRoute::send_batched_barrier() {
+  is_barrier_due_ = true;
+  send_sections();
+}
+
 void IngressRoute::send_barrier() {
+  is_barrier_due_ = false;
+  WaitListHook<BarrierBatchTag>::unlink();
   const StreamLog& log = stream_.get_log();
   const StoredChunk* previous = log.find_chunk(next_sequence_ - 1);
   const StreamPosition position = previous != nullptr ? previous->get_end_position() : log.get_checkpoint().position;
@@ -212,7 +219,7 @@ bool IngressRoute::is_at_end_of_comparison() const {
   return controller_.needs_comparison() && next_sequence_ == stream_.get_result_count();
 }
 
-bool IngressRoute::is_checkpoint_due() const {
+bool IngressRoute::review_checkpoint() {
   const StreamLog& stream_log = stream_.get_log();
   const Checkpoint& checkpoint = stream_log.get_checkpoint();
   if (barrier_) {
@@ -250,10 +257,12 @@ bool IngressRoute::is_checkpoint_due() const {
   const uint64_t expected_bytes = was_refused ? barrier_bytes_ : checkpoint.byte_count;
   // A backlog enters the route at once. Without barriers in it, another reroute would replay all of it.
   const bool is_in_backlog = stream_.is_recovering() && next_sequence_ >= stream_.get_result_count();
-  if ((input_bytes >= kInputPerCheckpointByte * expected_bytes &&
-       (is_in_backlog || is_interval_over({age, input_bytes, expected_bytes}))) ||
-      (age >= 1s && controller_.needs_new_route())) {
+  const bool has_enough_input = input_bytes >= kInputPerCheckpointByte * expected_bytes;
+  if (is_barrier_due_ || (has_enough_input && is_in_backlog) || (age >= 1s && controller_.needs_new_route())) {
     return true;
+  }
+  if (has_enough_input && is_interval_over({age, input_bytes, expected_bytes})) {
+    stream_.get_ingress().add_to_barrier_batch(*this);
   }
   const uint64_t log_age_bytes =
       log.get_written_bytes() - stream_log.find_chunk(checkpoint.position.next_sequence)->log_position;
@@ -268,7 +277,7 @@ bool IngressRoute::is_interval_over(ReplayBudget::Interval interval) const {
   // A checkpoint directly after a chunk leaves nothing to replay until the next, so it is worth waiting for.
   const int divisor = is_after_chunk_ ? 1 : 2;
   if (interval.input_bytes >= kNegligibleStateRatio * interval.checkpoint_bytes &&
-      interval.duration >= (interval.input_bytes >= kLargeInputBytes ? 100ms : kMaxNegligibleInterval * divisor)) {
+      (interval.input_bytes >= kLargeInputBytes || interval.duration >= kMaxNegligibleInterval * divisor)) {
     return true;
   }
   interval.duration /= divisor;
@@ -408,7 +417,8 @@ Duration IngressRoute::get_stall_time() {
   const bool awaits_result = stream_.get_result_count() < std::min(next_sequence_, accepted_count);
   const bool awaits_checkpoint = barrier_ && !barrier_->assembler.is_complete();
   // A route that waits for this shard's log is not at fault.
-  if (is_linked() || !(feedback_ == nullptr || awaits_result || awaits_checkpoint || is_out_of_credit_)) {
+  if (WaitListHook<>::is_linked() ||
+      !(feedback_ == nullptr || awaits_result || awaits_checkpoint || is_out_of_credit_)) {
     record_progress();
   }
   return stream_.get_context().loop.get_time() - progress_time_;
@@ -442,7 +452,7 @@ void IngressRoute::on_receiver_closed(bool /*is_link_lost*/) {
   barrier_.reset();
   read_.reset();
   output_->set_reserved_bytes(0);
-  this->unlink();
+  WaitListHook<>::unlink();
   controller_.await_reset();
 }
 

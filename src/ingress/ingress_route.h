@@ -12,10 +12,15 @@ namespace eagerpipe {
 
 class IngressStream;
 class RouteController;
+struct BarrierBatchTag;
 
 /// The start of one route, which lasts for one stream epoch. It sends the checkpoint and every later chunk, injects
 /// barriers, and logs the hops' snapshots as checkpoints. Its RouteController owns it.
-class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler, CheckpointAssembler::Handler {
+class IngressRoute final : public WaitListHook<>,
+                           public WaitListHook<BarrierBatchTag>,
+                           SenderHandler,
+                           ReceiverHandler,
+                           CheckpointAssembler::Handler {
  public:
   IngressRoute(IngressStream& stream, ShardId first_hop, Link& link, const RouteOpen& open);
 
@@ -39,6 +44,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   void attach(std::unique_ptr<ChannelReceiver> feedback);
   /// Sends what is available and has credit.
   void send_sections();
+  /// Follows Ingress::add_to_barrier_batch.
+  void send_batched_barrier();
   void send_accept_mark();
   /// Handles the items of the feedback channel and of the snapshots' channels. May destroy this route.
   void read_feedback();
@@ -85,7 +92,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   bool is_moving() const;
   /// Whether other code has written the stream's results, and the next chunk is the first without a whole one.
   bool is_at_end_of_comparison() const;
-  bool is_checkpoint_due() const;
+  /// Returns whether a barrier is due now. Joins the next batch of barriers if one is due but not urgent.
+  bool review_checkpoint();
   /// `interval` began at the latest barrier.
   bool is_interval_over(ReplayBudget::Interval interval) const;
   /// Only more input frees a checkpoint, so one that is not clearly smaller than the entries that it releases may fill
@@ -128,6 +136,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   TimePoint progress_time_;
   bool has_ended_comparison_ = false;
   bool has_stored_comparison_ = false;
+  bool is_barrier_due_ = false;
   bool is_after_chunk_ = false;
   bool is_out_of_credit_ = false;
 };
