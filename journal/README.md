@@ -57,6 +57,7 @@ identifier by which other notes cite it.
 ## Routes and load control
 
 - [Routes, accept marks and checkpoints](routes.md)
+- [The path and the frequency of checkpoints](checkpoints.md)
 - [Recovery pacing](recovery.md)
 - [Admission and overload](admission.md)
 - [Node selection and stream moves](node-selection.md)

@@ -57,9 +57,10 @@ TEST(CheckpointTest, WaitsFor10TimesTheSnapshotSize) {
 }
 
 TEST(CheckpointTest, IsDueWhenTheMeanReplayReachesTheBudget) {
+  // The end of the interval is noticed after the next chunk, and the barrier's batch leaves one chunk later.
+  const double expected_chunk_count = 2 * ReplayBudget::kBudgetS * 10 + 1.5;
   for (const uint32_t snapshot_bytes : {170U << 10, 400U << 10}) {
-    EXPECT_NEAR(measure_checkpoint_interval_mib(snapshot_bytes), 2 * ReplayBudget::kBudgetS * 10 * kChunkMiB,
-                2 * kChunkMiB);
+    EXPECT_NEAR(measure_checkpoint_interval_mib(snapshot_bytes) / kChunkMiB, expected_chunk_count, 1);
   }
 }
 
