@@ -40,6 +40,18 @@ TEST_F(StreamProgressTest, StreamWithoutAPendingChunkHasNoProblemAfterItsReroute
   EXPECT_EQ(describe_stream()["problem"], "");
 }
 
+TEST_F(StreamProgressTest, StreamWithAllItsResultsReplaysAfterTheOthersAndThenGetsItsCheckpoint) {
+  add_stream(2, 1000, 1h);
+  start_cluster();
+  cluster_->start_load();
+  ASSERT_TRUE(poll_until([&] { return describe_stream()["result_count"] == 1; }));
+  ASSERT_EQ(describe_stream()["checkpoint_count"], 0);
+  get_hop(0).stop(false);
+  simulation_.run_for(1500ms);
+  EXPECT_EQ(describe_stream()["route_state"], "idle");
+  EXPECT_TRUE(poll_until([&] { return describe_stream()["checkpoint_count"] == 1; }, 10s));
+}
+
 TEST_F(StreamProgressTest, IsolationOfALiveStreamEnds) {
   add_stream(400, 1000, 250ms);
   schedule_.stages[0].defects = {{"stream0", StageCall::kChunk, 2, Effect::kSlow, 700ms}};
