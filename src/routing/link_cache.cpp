@@ -41,7 +41,10 @@ class LinkCache::Peer final : public LinkHandler {
   /// A link on a very slow path times out and connects again, and its delay then grows from zero. Neither is progress.
   void review_progress() {
     const Duration previous_delay = std::exchange(path_delay_, is_connected_ ? link_->get_path_delay() : 0s);
-    if (is_connected_ ? path_delay_ > kMaxPathDelay : slow_time_ > 0s) {
+    // A path can also be slow only towards this shard. It then delays no frame of its own, but the next handshake.
+    const bool is_handshake_slow = link_ != nullptr && first_attempt_time_ &&
+                                   cache_.context_.loop.get_time() - *first_attempt_time_ > kMaxPathDelay;
+    if (is_connected_ ? path_delay_ > kMaxPathDelay : slow_time_ > 0s || is_handshake_slow) {
       slow_time_ = std::min(slow_time_ + kProgressInterval, kMaxSlowTime);
     } else if (path_delay_ < previous_delay + kProgressInterval / 2) {
       slow_time_ -= std::min(slow_time_, kProgressInterval);
