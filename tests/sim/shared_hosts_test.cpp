@@ -16,10 +16,10 @@ using testing::ElementsAre;
 /// Four hosts run ingress and reassembly, at 10 Mb/s in total.
 class SharedHostsTest : public testing::Test {
  protected:
-  void run_scenario(const std::string& patch) {
+  void run_scenario(const std::string& patch, double byte_scale = 0.25) {
     scenario["partition_count"] = 256;
     scenario.merge_patch(json::parse(patch));
-    bench::scale_scenario_bytes(scenario, 0.25);
+    bench::scale_scenario_bytes(scenario, byte_scale);
     history = simulate_scenario(scenario.dump(), {}, spdlog::level::off);
     const bench::Report report = bench::create_report(history);
     EXPECT_TRUE(report["passed"]) << bench::format_report(report);
@@ -57,9 +57,11 @@ constexpr double kLocalLimit = 0.08;
 
 TEST_F(SharedHostsTest, LargeStageKeepsEveryStreamOnItsPrimarysHost) {
   remove_throughput_criterion();
+  // The acknowledgments and reports for 20 shards are 1 Mb/s at any load, so only the whole load shows a remote stream.
   run_scenario(R"({"duration_s": 6, "faults": [],
-                   "nodes": {"ingress": {"count": 10}, "reassembly": {"count": 10, "worker_count": 2}}})");
-  EXPECT_LT(compute_remote_fraction({3, 6}), kLocalLimit);
+                   "nodes": {"ingress": {"count": 10}, "reassembly": {"count": 10, "worker_count": 2}}})",
+               1);
+  EXPECT_LT(compute_remote_fraction({3, 6}), kLocalLimit / 2);
 }
 
 TEST_F(SharedHostsTest, StreamsOverflowFromASlowNodeWithoutOscillationAndReturn) {
