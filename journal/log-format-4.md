@@ -51,7 +51,7 @@ start verifies whole never reads its indexes, so it now writes none.
 ## Damage that a start no longer sees
 
 I7 needs a restarted disk to be compared, not to be read. Every read verifies its extents, so unverified damage is the same as damage that occurs just after a
-start, which replication has always had to handle. Half of the simulator's schedules now verify only the last segment; 4,800 schedules passed. What
+start, which replication has always had to handle. Half of the simulator's schedules now verify only the last segment; 6,800 schedules passed. What
 changes is how long the damage uses the failure budget. Two things bound that: the newest 256 MiB are still verified first, and the scrubber's first pass
 starts at once, at 64 MiB/s.
 
@@ -60,7 +60,19 @@ The same step frees dead segments behind an idle entry, if it frees three for ea
 
 ## Cost of a start
 
-`experiments/log_restart` starts one shard with a cold page cache.
+`experiments/log_restart` starts one shard with a cold page cache, on ext4 on a virtual disk of a busy VM. Three alternating runs, in seconds:
+
+| Live log | Every segment verified | Default |
+| --- | --- | --- |
+| 2 GB of 6 kB entries | 2.53, 2.05, 1.46 | 0.62, 0.61, 0.54 |
+| 8 GB of 6 kB entries | 10.24, 10.23, 7.83 | 1.87, 1.88, 1.81 |
+| 8 GB of 175 kB entries | 5.94, 7.53, 7.26 | 0.72, 0.70, 0.74 |
+
+A whole sink with 5.2 GB of 12 kB results had two complete copies again after 1.7 s, against 12.4 s with 0.3.0 (one run each).
+
+What remains is about 1.3 microseconds of CPU time per entry, for page faults, B-tree insertions and three passes over the entries. Shards start in parallel.
+Extrapolated, 40 GB of 6 kB results take 9 s on one shard and under 3 s on four, and 40 GB of chunks under 3 s on one. **So one shard misses the goal of 3 s for
+40 GB of small results,** for the reason that [Memory](#memory) gives.
 
 Two fixed costs showed only once the payloads were no longer read. On a busy virtual disk, with 33 files:
 
@@ -74,7 +86,8 @@ Prefetching the blocks of the next eight segments, not only of the current one, 
 ## Memory
 
 An entry with 100 bytes of metadata took 486 bytes, because metadata beyond the 88 inline bytes went to a heap block of twice that size. It now takes 309: 128 for the
-entry, 112 for its metadata, and the rest for two B-trees and its segment's list of entries.
+entry, 112 for its metadata, and the rest for two B-trees and its segment's list of entries. A sink whose streams have short names gains next to nothing,
+because its metadata was inline: 249 and 302 bytes of resident memory per result in two runs, against 283.
 
 **The goal of 32 bytes per unread result is missed by a factor of ten,** and no layout of `Entry` reaches it. The log promises its roles every live entry's
 metadata without waiting, and replication walks all entries for a manifest. The goal needs:
@@ -111,6 +124,9 @@ overwrote live data at each wrap. Its parts are smaller than that sum suggests:
 
 So the log's share is 2 to 5%, and only on tmpfs, which no deployment that needs P1 uses. Mapping the files would also add the whole log to a node's resident
 size, and turn a truncated file into `SIGBUS`.
+
+Nothing cheaper stood out in a profile of a tenth of the main job: `pwritev` took 1.8% of the samples, the `stat` after each write 1.0%, and no function of `src/storage`
+over 0.1%. That `stat` stays, because it keeps a deleted or moved log from acknowledging.
 
 A safe design would lend the buffer pool pages of **data segments**, which hold no records and are retained from their creation. A second version of the fragment record
 would name a position in such a segment, and be written only after the frame's checksum has passed. Frames could then complete in any order, and refused bytes
