@@ -108,7 +108,8 @@ another session had taken a snapshot, a commit's two statements on `eagerpipe_cu
 | Add a `revision` column to the primary key | Built, and fast. But it needs the tables' owner, and a `pg_dump` whose snapshot precedes the upgrade fails on the dropped index. |
 | Count updates in the unused upper bits of `partition` | Chosen: each update has a new key, and neither the schema nor the privileges change. |
 
-The check for a restored table now looks up the writer's exact keys instead of scanning the consumer's rows. The table still
-grows while the snapshot lasts.
+The check for a restored table now looks up the writer's exact keys instead of scanning the consumer's rows. In the same experiment (one run), the two
+statements take 14 ms before the snapshot and 17 ms after 260 s of it. The table still grows while the snapshot lasts, by 72 MB per minute instead of 37, because commits stay
+frequent. Each update now also adds an index entry, so without a snapshot the table grows by 25 MB per minute until autovacuum runs, where it used to stay at 4 MB.
 
 The first regression test also passed on the old code: updates within a page add no index entry. It now prevents those with a second index.
