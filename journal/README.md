@@ -89,6 +89,7 @@ identifier by which other notes cite it.
 
 ## Tests and benchmarks
 
+- [The time of CI](ci-time.md)
 - [Cluster simulator](simulator.md)
 - [The independent promise check](promise-check.md)
 - [Testing that stored data stays readable](stored-data-test.md)

@@ -19,7 +19,7 @@ Hooks to receive into the log's own memory were built and removed: the log write
 
 ## `vmsplice`: not kept
 
-[The patch](../experiments/zero_copy_sends) passes pieces from 24 KiB through one pipe per thread, and copies headers into that pipe.
+The patch passes pieces from 24 KiB through one pipe per thread, and copies headers into that pipe.
 
 - Only the peer's acknowledgment frees a page. After a withdrawn frame or a closed link, the pool replaces the pages with `MADV_DONTNEED`.
 - A resend is copied, since the first transmission's acknowledgment may free the buffer.
