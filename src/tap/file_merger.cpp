@@ -7,6 +7,9 @@ namespace {
 
 using File = DirectoryIndex::File;
 
+/// Each interleaved file has a descriptor and a read buffer. A turn also looks at only so many earlier files.
+constexpr size_t kMaxMergedFileCount = 64;
+
 /// Packet times are untrusted, so the sum saturates.
 int64_t add_max_difference(int64_t time_ns) {
   return std::min(time_ns, INT64_MAX - kMaxPacketTimeDifference.count()) + kMaxPacketTimeDifference.count();
@@ -39,13 +42,22 @@ FileMerger::Turn FileMerger::plan_turn(File& file, ByteView block) {
   CaptureScanner::TimeSplit split = next_times_.empty() ? CaptureScanner::TimeSplit{block.size(), scanner.get_time_ns()}
                                                         : scanner.split_after_time(block, INT64_MAX);
   Turn turn{block.size()};
-  for (auto entry = next_times_.begin();
-       entry != next_times_.end() && add_max_difference(entry->first) < split.time_ns;) {
+  auto entry = next_times_.lower_bound({std::max(get_progress(file).next_time_ns, *file.first_time_ns), 0});
+  for (size_t count = 0; count < kMaxMergedFileCount && entry != next_times_.begin(); ++count) {
+    --entry;
+  }
+  std::erase_if(paused_file_ids_, [&](uint64_t id) {
+    const File* const paused = index_.find_file(id);
+    return id == file_id || paused == nullptr || !paused->is_pending;
+  });
+  while (entry != next_times_.end() && add_max_difference(entry->first) < split.time_ns) {
     const File* const other = index_.find_file(entry->second);
     if (other == nullptr || !other->is_pending || !other->first_time_ns ||
         get_progress(*other).next_time_ns != entry->first) {
       entry = next_times_.erase(entry);
-    } else if (have_overlap(file, *other)) {
+    } else if ((paused_file_ids_.size() < kMaxMergedFileCount || paused_file_ids_.contains(entry->second)) &&
+               have_overlap(file, *other)) {
+      paused_file_ids_.insert(file_id);
       split = scanner.split_after_time(block, add_max_difference(entry->first));
       turn = {split.byte_count, entry->second};
       break;

@@ -47,6 +47,8 @@ class FileMerger {
   std::unordered_map<uint64_t, Progress> progress_by_id_;
   /// Progress::next_time_ns and the id of each pending file with a packet.
   std::set<std::pair<int64_t, uint64_t>> next_times_;
+  /// The pending files that have given their turn to another.
+  std::set<uint64_t> paused_file_ids_;
 };
 
 }  // namespace eagerpipe

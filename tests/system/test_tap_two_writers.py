@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import resource
 import struct
 import subprocess
 from collections.abc import Callable
@@ -53,6 +54,16 @@ def test_backlog_of_three_writers_splits_no_flow(
     cluster.run("send", "--spool-directory", tmp_path / "other-host", directory)
     check_delivery(cluster, names)
     assert count_flows(cluster, 1) == 3
+
+
+def test_many_overlapping_files_need_few_descriptors(cluster: Cluster, directory: Path) -> None:
+    names = []
+    for index in range(500):
+        names += make_names(f"session{index}", 3)
+        times_s = [START_TIME_S + index % 7 + 100 * step for step in range(3)]
+        (directory / f"{index}.pcap").write_bytes(build_padded_capture(names[-3:], times_s, b""))
+    cluster.run("send", directory, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200)))
+    check_delivery(cluster, names)
 
 
 def test_file_that_arrives_after_an_overlapping_one_is_reported(cluster: Cluster, directory: Path) -> None:
