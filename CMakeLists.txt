@@ -3,6 +3,7 @@ project(eagerpipe VERSION 0.3.0 LANGUAGES C CXX)
 
 option(EAGERPIPE_FUZZ "Build the libFuzzer targets in tests/fuzz" OFF)
 option(EAGERPIPE_LTO "Use link-time optimization in release builds; OFF shortens incremental builds" ON)
+set(EAGERPIPE_PROFILE "" CACHE STRING "The phase of scripts/build-optimized: generate, use, or empty")
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

@@ -34,11 +34,12 @@ lint: configure
 	@scripts/install-packages lint
 	scripts/lint
 
-package: build
+package: configure
 	@scripts/install-packages package
-	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake
+	scripts/build-optimized
+	cpack --config build/optimized/CPackConfig.cmake
 	mkdir -p build/packages
-	mv $(BUILD_DIRECTORY)/cpack/*.deb $(BUILD_DIRECTORY)/cpack/*.tar.gz build/packages
+	mv build/optimized/cpack/*.deb build/optimized/cpack/*.tar.gz build/packages
 
 format:
 	git ls-files '*.cpp' '*.h' | xargs clang-format-16 -i

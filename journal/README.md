@@ -16,6 +16,7 @@ identifier by which other notes cite it.
 - [The data path on busy CPUs](data-path-cost.md)
 - [Handling a batch at a time](chunk-cost.md)
 - [The cost of a small chunk](event-batching.md)
+- [Profile-guided optimization](profile-guided-optimization.md)
 - [Finding where the slowest chunks wait](tail-tracing.md)
 - [Memory growth in long runs](memory.md)
 

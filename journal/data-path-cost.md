@@ -171,3 +171,44 @@ slowly or grow faster left its transfer at 7.5 to 7.8 ms in two runs; a third wa
 
 At saturation with 4 MiB chunks, three quarters of the ingress time is in the kernel, and `sendmsg` alone is 40%. Zero-copy sends are the only large
 item left, but they [gained nothing here](zero-copy-sends.md), and cannot apply to TLS links.
+
+## Fifth pass: shared hosts, direct snapshots and sends by reference
+
+**The targets of 40 Gb/s and of 0.6 times the CPU time are missed.** These are single runs of 9 to 12 s on one 32-vCPU Zen 3 VM without steal time, with default
+settings, [profile-guided optimization](profile-guided-optimization.md), 11 ingress and 11 reassembly nodes on shared hosts for `kinsale`, and two holders per partition.
+The baseline did not run on that VM; on others it takes 7.3 to 8.1 core-s/GB at 14 Gb/s.
+
+| Scenario | Offered, Gb/s | Outcome | Core-s/GB | p50 ms |
+| --- | --- | --- | --- | --- |
+| `kinsale` | 14 | Passed three times | 7.2 to 7.6 | 15, 16, 16 |
+| | 24; 28; 32 | Failed; delivered 18, 18 and 17 | 8.1; 8.3; 9.8 | |
+| With TLS | 12 | Failed: elephant p99 222 ms | 11.0 | 31 |
+| `passthrough_64k` | 21, the highest tried | Passed | 7.3 | 19 |
+| `passthrough_4m` | 23, the highest tried | Passed | 6.2 | 40 |
+
+Busy cores in a profile of `kinsale` at 14 Gb/s:
+
+| | Ingress | Reassembly | Stages 2 to 4 | Sink | Generator |
+| --- | --- | --- | --- | --- | --- |
+| Copies in `recvmsg` and log writes | 1.05 | | | | |
+| Copies in user code, mostly for the shared ring | 0.40 | 0.42 | 0.09 | 0.05 | 0.14 |
+| CRC-32C | 0.21 | 0.21 | 0.02 | 0.02 | 0.09 |
+| SHA-256 | | 0.66 | | | |
+| Other user code | 2.01 | 1.73 | 1.03 | 0.69 | 0.71 |
+| Other kernel code | 2.57 | 0.45 | 0.64 | 0.35 | 0.88 |
+| **All** | **6.24** | **3.47** | **1.79** | **1.10** | **1.82** |
+
+What stands in the way:
+
+1. **Ingress's cost per message.** Copies and checksums are 27% of its time. The rest is 150 µs per chunk, spread over hundreds of functions. A node has about
+   270 connections, and a tap's link carries one chunk per message. Eight pairs of nodes cost 12% less than eleven, and a prototype that placed a site's streams on few
+   shards saved 10%. [No change within a link](event-batching.md#a-budget-that-follows-utilization) gained more than twice its error.
+2. **The warm-up, and the controls after it.** At 24 Gb/s, the busiest ingress, decode and sink nodes reach 96, 87 and 83% in seconds 2 to 4, and refusals start. Afterwards
+   9,800 stream moves and 1,850 partition moves accompany a steady 18 Gb/s, with the busiest ingress node at 77 to 91%.
+3. **With TLS, ingress saturates first.** At 12 Gb/s it takes 9.1 cores: AES-GCM 1.5, on a processor without AVX-512, and copies in user code 1.0.
+
+Smaller items in that profile, not changed: a `stat` of the segment's path after each log write, which detects a deleted directory (0.13 cores); waking a reassembly shard about
+1,150 times a second (0.3 cores at both ends); the first stage's second CRC pass (about 0.1).
+
+The load generator's traffic is unchanged. A prototype with pregenerated payloads, fewer threads and `vmsplice` saved 12% of all CPU time, but 16 streams then share their
+bytes and rate; synthesis is now 0.3 of 14.7 cores. A warm-up with a third of the bytes would ease the second item, but gives the nodes less work.

@@ -74,3 +74,38 @@ Consecutive single 8 s runs at 20 Gb/s on a 32-vCPU VM, with preallocated logs o
 
 So 16% of the CPU time costs 15 ms. A fixed poll interval for the light roles was rejected, since it would delay idle shards and large chunks too.
 Timers do not wait for the longer interval, because the emulator and timed stages depend on them.
+
+## A budget that follows utilization
+
+At 14 Gb/s a typical chunk of `kinsale` took 39 ms against a limit of 1. The budget above was fully spent from 45% utilization or 8,000 chunks per second, so by
+most shards, at half of their capacity. A chunk crosses nine links. An earlier attempt tuned the constants for all loads, and lost capacity.
+
+A shard now spends a third of the budget up to 55% utilization, and all of it from 85%, where it behaves as before. Direct log writes and replies to taps keep
+their intervals. These are runs of 10 to 12 s on 32-vCPU VMs, with 11 ingress and 11 reassembly nodes on shared hosts. The first row is from another VM.
+
+| Budget of a busy shard | p50 ms | p99 ms | Elephant p99 ms | Runs |
+| --- | --- | --- | --- | --- |
+| 12 ms | 34 | 54, 55 | 74, 76 | 2 |
+| 6 ms | 21 | 35 | 61 | 1 |
+| **4 ms** | 15 to 17 | 29 to 35 | 49 to 66 | 5 |
+
+**It costs about 5% of the CPU time at that load.** The next table has the effects of switches that changed at random every 200 ms within one run, on 13 ingress and
+7 reassembly nodes at 14 Gb/s. The standard error is 1.4 points for `kinsale` and 3.1 for `passthrough_64k`. The effect on capacity was not measured alone.
+
+| Change of all CPU time | `kinsale` | `passthrough_64k` | Kept |
+| --- | --- | --- | --- |
+| A budget of 4.8 ms instead of 12 | +4.8%; stages 2 to 4 +15%, sink +10% | +1.1% | As 4 ms |
+| The loop polls at half the rate | -1.7% | -7.7% | No: it adds to each credit round trip |
+| A link sends from 48 KiB instead of 192 | +1.4% | +2.1% | No |
+| Each 128 KiB is sent at once, while in cache | +2.2% | +2.9% | No |
+| Handlers run after all reads of an iteration | +2.0% | +3.8% | No |
+| Stages compute for 800 µs per iteration instead of 200 | -2.7%, but as much in ingress, which has no stage | -2.5% | No |
+| Frames stay on one connection 20 times as long | -1.4% | +2.0% | No |
+| The generator wakes every 1.5 ms instead of 0.5 | -2.4%; -3.5% in the generator | | No |
+
+Also rejected: opening a link's other connections from 20% of a port instead of 1%. A prototype had gained 5% from that together with 2 followers instead of 8.
+It made a link's second 4 MB chunk take 4.4 ms instead of under 4, and a client with four ports needed over 5 s to continue after a firewall had dropped its
+connections. The row on staying on one connection suggests that the followers gave that gain; the rule's own gain was not measured.
+
+Wrong guess: `TenantThatIsSmallOnlyForThePrimaryLeavesAnotherSpace` failed with the shorter budget, and looked like a test of one schedule. It was a bug that one
+schedule had hidden: a tenant counted as small whatever the number of its stream records.

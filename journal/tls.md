@@ -112,3 +112,8 @@ All of `kinsale` on an idle 32-vCPU VM, with logs of 3 GiB. Runs alternated; tho
 So TLS costs 29% more CPU time, but **its capacity is only about 60% of the 16 Gb/s without it.** The elephants' p99 sets that limit at under half of
 the machine's cores: their transfer from the tap takes 21 ms instead of 13, and the slowest ones also wait about 50 ms for their route, as
 [moved streams](data-path-cost.md#fourth-pass-what-limits-the-capacity) do. The generator's delay is in the first second, when all its links shake hands.
+
+## Key updates
+
+RFC 8446 allows one AES-GCM key for 2^24.5 records, which a connection of 450 Mb/s sends in two hours. Each socket calls `SSL_key_update` after 2^23 of its own
+records, and asks its peer for nothing, so a client that only reads need not write.
