@@ -103,6 +103,14 @@ their intervals. These are runs of 10 to 12 s on 32-vCPU VMs, with 11 ingress an
 | Frames stay on one connection 20 times as long | -1.4% | +2.0% | No |
 | The generator wakes every 1.5 ms instead of 0.5 | -2.4%; -3.5% in the generator | | No |
 
+The simulator counts these writes per second at 14 Gb/s, with synthetic stages and the budget of 4 ms. The baseline made 91,000 on real sockets.
+
+| Taps | Replies to taps | Replication, both directions | Routes | Feedback and snapshots | All |
+| --- | --- | --- | --- | --- | --- |
+| 40,000 | 14,000 | 42,000 | 39,000 | 17,000 | 157,000 |
+
+Not tried: `reassembly` is too idle for full pressure, so it sends more often than `decode` reads. A sender could take its interval from its receiver.
+
 Also rejected: opening a link's other connections from 20% of a port instead of 1%. A prototype had gained 5% from that together with 2 followers instead of 8.
 It made a link's second 4 MB chunk take 4.4 ms instead of under 4, and a client with four ports needed over 5 s to continue after a firewall had dropped its
 connections. The row on staying on one connection suggests that the followers gave that gain; the rule's own gain was not measured.
