@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "base/median.h"
 #include "cluster/parallel_requests.h"
 #include "cluster/unread_results.h"
 
@@ -88,6 +89,7 @@ class HealthChecker {
       check_shards(name, status);
     }
     check_streams();
+    check_headroom();
     for (const std::string& cause : describe_unread_results(snapshot_, is_sink_log_nearly_full_)) {
       report(ExitCode::kDegraded, "{}", cause);
     }
@@ -272,6 +274,23 @@ class HealthChecker {
       if (const double count = snapshot_.sum_shards(std::string(kIngressRole), "role", field); count > 0) {
         health_.warnings.push_back(fmt::format("{:.0f} {}", count, description));
       }
+    }
+  }
+
+  void check_headroom() {
+    std::vector<double> loads;
+    for (const auto& [name, status] : snapshot_.statuses) {
+      for (const json& shard : status["shards"]) {
+        if (shard["role"].contains("pipeline_load_after_failure")) {
+          loads.push_back(shard["role"]["pipeline_load_after_failure"]);
+        }
+      }
+    }
+    if (const double load = loads.empty() ? 0 : compute_lower_median(std::move(loads)); load >= 1) {
+      health_.warnings.push_back(fmt::format(
+          "a stage has no headroom for a failure: it needs {:.0f}% of its capacity without its largest node, so a "
+          "failure would refuse the newest streams",
+          100 * load));
     }
   }
 

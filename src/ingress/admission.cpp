@@ -15,6 +15,9 @@ constexpr std::string_view kOverloadReason = "the pipeline is overloaded";
 /// In an overload, a queue is kept this many times shorter than the one that starts it. No scheduler orders the taps'
 /// frames at the ports, and a few excess streams bear all of a stage's backlog.
 constexpr double kThresholdPerTarget = 1.0 * kLoadControl.target_delay / kLoadControl.min_network_delay;
+/// The stages serve established streams first, and the log holds the others' chunks at no cost. So a backlog starts a
+/// limit only at this length, or once it has grown for seconds.
+constexpr Duration kMaxBurstBacklogTime = 1500ms;
 
 /// Each criterion halves the range of priorities. `rank`, from 0 to 1, orders the requests that are otherwise equal.
 double compute_priority(bool is_established, bool is_tenant_below_share, double rank) {
@@ -52,12 +55,6 @@ std::string_view Admission::check_new_stream(const std::string& tenant, Duration
   const bool is_below_share = usage == tenants_.end() ? fair_share_ > 0 : is_tenant_below_share(*usage->second);
   // After a failure, the open streams can take tens of seconds to catch up (P3). A refusal adds its retry delay.
   const bool is_overdue = wait_time + kLoadControl.max_retry_delay >= kLoadControl.max_refusal_time;
-  const StageSummary stage = selector_.get_bottleneck();
-  const bool has_lost_headroom =
-      stage.survivor_utilization == stage.utilization || stage.intact_survivor_utilization < 1;
-  if (is_enabled_ && !is_below_share && stage.survivor_utilization >= 1 && !(is_overdue && has_lost_headroom)) {
-    return "the pipeline has no headroom for a new stream";
-  }
   // The limiter reacts per chunk, which is too slow for a shard that has CPU time for only a few.
   const bool is_refused = (lacks_cpu() && (is_update_late() || !is_below_share)) ||
                           !limiter_.try_admit(compute_priority(false, is_below_share, 0), now);
@@ -133,10 +130,8 @@ bool Admission::must_yield(const IngressStream& stream) const {
 }
 
 bool Admission::is_new(const IngressStream& stream) const {
-  // The streams that opened just before an overload have probably caused it, unless no stream is older.
   const int64_t creation_time_s = stream.get_log().get_record().creation_time_s;
-  return (overload_start_time_s_ - creation_time_s) * 1s <= kLoadControl.max_refusal_time &&
-         creation_time_s > min_creation_time_s_;
+  return creation_time_s >= min_new_creation_time_s_ && creation_time_s > min_creation_time_s_;
 }
 
 Overload Admission::get_overload() const {
@@ -227,6 +222,7 @@ void Admission::update(const IngressStreams& streams) {
   const Duration queue_delay = measure_log_queue_delay();
   std::optional<AdmissionLimiter::Shortage> shortage = measure_ingress_shortage(queue_delay);
   shortage_cause_ = shortage ? Overload::kIngress : shortage_cause_;
+  bool is_burst = false;
   const Duration threshold = compute_delay_threshold();
   // Stream windows keep the queues of the stages, their ports and the sink short. The rest of them is in this log.
   const auto stage = selector_.get_bottleneck();
@@ -238,6 +234,7 @@ void Admission::update(const IngressStreams& streams) {
   const bool is_backlog_lasting = is_lasting(backlog_start_time_, now);
   const bool is_backlog_growing = now - drain_time_ > kLoadControl.max_refusal_time;
   if (backlog_ratio > 1 ? is_stage_short || is_backlog_lasting : is_backlog_lasting && is_backlog_growing) {
+    is_burst = !shortage && !is_backlog_growing && backlog_bytes_ < delivered_rate * to_seconds(kMaxBurstBacklogTime);
     shortage = {.served_rate = delivered_rate, .is_draining = admitted_rate < delivered_rate};
     shortage_cause_ = Overload::kDownstream;
   }
@@ -247,9 +244,7 @@ void Admission::update(const IngressStreams& streams) {
                                        to_seconds(timer_lateness_) / to_seconds(kLoadControl.target_delay),
                                        cpu_shortage_start_ ? kLoadControl.outlier_ratio : 0});
   // This shard's backlog may reach its threshold long after a surge has begun.
-  if (!limiter_.is_limiting() && !is_stage_saturated && !backlog_start_time_ && !log_queue_start_time_) {
-    overload_start_time_s_ = context_.loop.get_wall_time_s();
-  }
+  update_new_streams(limiter_.is_limiting() || is_stage_saturated || backlog_start_time_ || log_queue_start_time_);
   has_shortage_ = shortage.has_value();
   // Refusing a shard's only sender would help no other stream.
   const bool has_contention = contention_time_ > now - kLoadControl.max_retry_delay;
@@ -258,7 +253,23 @@ void Admission::update(const IngressStreams& streams) {
   const TimePoint entry_time = now - log_.get_standing_delay();
   const bool is_log_stalled = entry_time - std::exchange(oldest_entry_time_, entry_time) < kLoadControl.target_delay &&
                               now - entry_time > kLoadControl.averaging_time && !limiter_.is_limiting();
-  limiter_.update(has_contention && !is_log_stalled ? shortage : std::nullopt, queue_ratio, admitted_rate, now);
+  const bool may_limit = has_contention && !is_log_stalled && (limiter_.is_limiting() || !is_burst);
+  limiter_.update(may_limit ? shortage : std::nullopt, queue_ratio, admitted_rate, now);
+}
+
+void Admission::update_new_streams(bool is_overloaded) {
+  const int64_t time_s = context_.loop.get_wall_time_s();
+  const TimePoint now = context_.loop.get_time();
+  update_start_time(headroom_start_time_, selector_.get_bottleneck().survivor_utilization < 1, now);
+  // A failed node's demand is missing from the reports until its streams are rerouted, so brief headroom is none.
+  headroom_end_time_s_ = is_lasting(headroom_start_time_, now) ? time_s : headroom_end_time_s_;
+  if (!is_overloaded) {
+    // The streams that open just before an overload have probably caused it.
+    min_new_creation_time_s_ = time_s - kLoadControl.max_refusal_time / 1s;
+  } else if (std::ranges::count(context_.map.get().nodes, NodeState::kDown, &NodeInfo::state) > 0) {
+    // The streams that opened without headroom for this failure yield, so that the others keep their throughput (P3).
+    min_new_creation_time_s_ = std::min(min_new_creation_time_s_, headroom_end_time_s_);
+  }
 }
 
 double Admission::measure_backlog_ratio(const IngressStreams& streams, bool is_stage_short) const {

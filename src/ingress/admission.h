@@ -57,6 +57,7 @@ class Admission {
   bool is_update_late() const { return kLoadControl.interval + timer_lateness_ > kLoadControl.max_backlog_time; }
   /// CPU time has been short for a while, and not only for bulk transfers.
   bool lacks_cpu() const;
+  /// An overload refuses such streams first, unless no stream is older.
   bool is_new(const IngressStream& stream) const;
   bool is_tenant_below_share(const TenantUsage& tenant) const;
   /// How long an overload may refuse `chunk` (P3): the time that its stream's part of the guaranteed share takes.
@@ -68,6 +69,7 @@ class Admission {
   std::optional<AdmissionLimiter::Shortage> measure_ingress_shortage(Duration queue_delay);
   /// Returns the backlog that a lack of capacity after ingress explains, as a multiple of its threshold.
   double measure_backlog_ratio(const IngressStreams& streams, bool is_stage_short) const;
+  void update_new_streams(bool is_overloaded);
   void update_backlog_trend();
   void update_fair_share();
 
@@ -81,8 +83,11 @@ class Admission {
   bool has_shortage_ = false;
   /// Of the latest shortage.
   Overload shortage_cause_ = Overload::kNone;
-  /// A wall time, like the creation time that a stream keeps across primaries.
-  int64_t overload_start_time_s_ = 0;
+  /// The streams from this time on are new. It is a wall time, like the creation time that they keep across primaries.
+  int64_t min_new_creation_time_s_ = 0;
+  /// Since when every stage could carry its demand without its largest node, and the latest wall time of that.
+  std::optional<TimePoint> headroom_start_time_;
+  int64_t headroom_end_time_s_ = 0;
   /// Of the streams that have sent a chunk to this shard.
   int64_t min_creation_time_s_ = INT64_MAX;
   RateMeter<500> admitted_rate_;

@@ -11,6 +11,8 @@ namespace {
 constexpr double kMinBucketChunkCount = 8;
 /// A lower level is the charge of a few simultaneous requests, so the limit is not reached.
 constexpr double kNegligibleLevel = 0.1;
+/// A shorter shortage starts no limit, and the log absorbs it.
+constexpr Duration kMinShortageTime = 600ms;
 
 }  // namespace
 
@@ -24,7 +26,7 @@ void AdmissionLimiter::update(std::optional<Shortage> shortage, double queue_rat
   growth_duration_ = shortage && !shortage->is_draining ? growth_duration_ + elapsed : 0s;
   shortage_time_ = shortage ? now : shortage_time_;
   active_time_ = shortage ? now : active_time_;
-  if (!limit_ && shortage_duration_ < kLoadControl.averaging_time) {
+  if (!limit_ && shortage_duration_ < kMinShortageTime) {
     return;
   }
   // Jitter can keep an unused limit from growing, and the refusals of new streams would then prolong it forever.

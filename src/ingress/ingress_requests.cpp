@@ -240,6 +240,7 @@ nlohmann::json Ingress::get_status() const {
           {"evicted_tombstone_block_count", tombstones_.get_evicted_block_count()},
           {"move_count", counters_.move_count},
           {"pipeline_load", selector_.get_pipeline_load()},
+          {"pipeline_load_after_failure", selector_.get_bottleneck().survivor_utilization},
           {"limited_tenants", log_admission_.describe_limited_tenants()},
           {"stalled_stream_count", stalled_count},
           {"stalled_streams", stalled_streams}};

@@ -38,10 +38,10 @@ TEST_F(AdmissionTest, NewStreamOpensDuringALastingOverload) {
   for (int index = 0; index < 20; ++index) {
     add_stream(200, 20'000, 100ms, index * 5ms);
   }
-  add_stream(1, 1000, {}, 5s);
+  add_stream(1, 1000, {}, 10s);
   start_cluster();
   cluster_->start_load();
-  EXPECT_TRUE(poll_until([&] { return history_->is_stream_complete(20); }, 15s));
+  EXPECT_TRUE(poll_until([&] { return history_->is_stream_complete(20); }, 20s));
   EXPECT_GT(count_busy_replies(), 0);
 }
 

@@ -15,6 +15,15 @@ from conftest import ExitCode, is_process_running, run_eagerpipe, wait_until
 from stream_results import SMALL_CLUSTER, generate_capture
 
 EMULATED_CLUSTER = SMALL_CLUSTER.replace("[nodes]\n", "[nodes]\nport_rates_mbit_s = [1000, 1000, 1000, 1000]\n")
+# The streams of start_streams keep both nodes 72% busy.
+TWO_SLOW_STAGE_NODES = """
+[nodes.slow]
+count = 2
+[[pipeline.stages]]
+role = "slow"
+type = "synthetic"
+settings = { ns_per_byte = 160, uses_cpu = false, result_bytes = 256 }
+"""
 
 
 def read_metric(cluster, node_name, series):
@@ -50,6 +59,17 @@ def test_drained_node_without_a_spare_is_a_problem(start_cluster):
     assert cluster.run("status", check=False).returncode == ExitCode.DEGRADED
     cluster.run("node", "drain", "sink-0", "--cancel")
     cluster.wait_until_healthy()
+
+
+def test_stage_without_headroom_for_a_failure_is_a_warning(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER + TWO_SLOW_STAGE_NODES)
+
+    def has_warning():
+        return any("no headroom for a failure" in warning for warning in cluster.get_status()["warnings"])
+
+    assert not has_warning()
+    start_streams(cluster, tmp_path)
+    wait_until(has_warning, "status warns of the missing headroom")
 
 
 def test_full_disk_that_no_node_can_replace_is_a_problem(start_cluster, capture):
