@@ -9,6 +9,14 @@
 namespace eagerpipe {
 namespace {
 
+/// An interval is slow if its input has taken this multiple of the expected time, plus kMinPauseTime.
+constexpr double kMaxSlowdown = 1.5;
+constexpr Duration kMinPauseTime = 5ms;
+/// An interval that ends this late has contained a pause. The producers' averages show it as a network delay for
+/// kPauseDecayTime.
+constexpr Duration kMaxTimerDelay = 20ms;
+constexpr Duration kPauseDecayTime = 700ms;
+
 /// Returns whether the links of at least `min_node_count` nodes satisfy `predicate`, and are half of the shard's links
 /// or carry half of its `received_rate`.
 bool is_majority(const CapacityEstimator::Sample& sample, double received_rate, size_t min_node_count, auto predicate) {
@@ -62,17 +70,26 @@ double compute_shared_delay_s(std::span<const OverloadNotice> notices) {
 
 }  // namespace
 
-void CapacityEstimator::end_interval(TimePoint now, const Sample& sample, LoadReport& report) {
-  const bool is_late = sample.backlogged_time > kLoadControl.interval + kLoadControl.min_hop_timeout;
-  // One long interval is a pause of the process. Its capacity would keep all load away, and so never be corrected.
-  const bool was_paused = !std::exchange(was_interval_late_, is_late) && is_late;
-  run_queue_.record_served_bytes(was_paused ? 0 : sample.input_bytes);
-  run_queue_.record_busy_time(was_paused ? 0s : sample.backlogged_time);
+void CapacityEstimator::end_interval(TimePoint now, Sample sample, LoadReport& report) {
+  if (interval_start_ != TimePoint() && now - interval_start_ > kLoadControl.interval + kMaxTimerDelay) {
+    pause_end_time_ = now + kPauseDecayTime;
+  }
+  if (now < pause_end_time_) {
+    sample.notices = {};
+  }
+  const double capacity = run_queue_.get_signal().capacity;
+  const Duration expected_time = from_seconds(capacity > 0 ? static_cast<double>(sample.input_bytes) / capacity : 0);
+  const bool is_slow = capacity > 0 && sample.backlogged_time > kMaxSlowdown * expected_time + kMinPauseTime;
+  // One slow interval is a pause of the process, which says nothing about the rate at which its queue will drain.
+  const bool was_paused = !std::exchange(was_interval_slow_, is_slow) && is_slow;
+  const Duration backlogged_time = was_paused ? expected_time : sample.backlogged_time;
+  run_queue_.record_served_bytes(sample.input_bytes);
+  run_queue_.record_busy_time(backlogged_time);
   const QueueSignal signal = run_queue_.end_interval(now);
   update_compute_capacity(now, signal);
   update_port_capacity(now, sample);
   // Turns are fair, so a light stream has a short sojourn time even in an overload. Little's law gives the mean.
-  const double standing_delay_s = static_cast<double>(sample.standing_bytes) * to_seconds(sample.backlogged_time) /
+  const double standing_delay_s = static_cast<double>(sample.standing_bytes) * to_seconds(backlogged_time) /
                                   (sample.input_bytes > 0 ? static_cast<double>(sample.input_bytes)
                                                           : signal.capacity * to_seconds(kLoadControl.interval) + 1);
   report.run_queue = {.standing_delay_s = static_cast<float>(standing_delay_s),

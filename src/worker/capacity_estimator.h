@@ -24,7 +24,7 @@ class CapacityEstimator {
   };
 
   /// Sets the run queue's signal, the port capacity, the input delay and the filler speed in `report`.
-  void end_interval(TimePoint now, const Sample& sample, LoadReport& report);
+  void end_interval(TimePoint now, Sample sample, LoadReport& report);
 
   /// An idle shard with no sign of being slow runs no filler.
   bool needs_filler() const { return compute_capacity_ > 0 || filler_speed_ < 1 - kLoadControl.share_tolerance; }
@@ -36,7 +36,7 @@ class CapacityEstimator {
   void update_port_capacity(TimePoint now, const Sample& sample);
 
   QueueMeter run_queue_;
-  bool was_interval_late_ = false;
+  bool was_interval_slow_ = false;
   float compute_capacity_ = 0;
   TimePoint compute_expiry_time_;
   double filler_speed_ = 1;
@@ -45,6 +45,8 @@ class CapacityEstimator {
 
   QueueMeter ports_;
   TimePoint interval_start_;
+  /// Until then, the notices describe a pause of this process instead of its ports.
+  TimePoint pause_end_time_;
   /// A slowly decaying maximum of the received rate.
   double peak_rate_ = 0;
   /// The length and the received bytes of the present congestion.

@@ -123,6 +123,25 @@ TEST_F(CapacityEstimatorTest, PauseOfTheProcessKeepsTheComputeCapacity) {
   EXPECT_FLOAT_EQ(report_.run_queue.capacity, 2000);
 }
 
+TEST_F(CapacityEstimatorTest, QueueAfterAShortPauseDrainsAtTheUsualRate) {
+  run_for(1s, {.input_bytes = 100, .backlogged_time = 50ms});
+  now_ += 200ms;
+  run_for(100ms, {.input_bytes = 10, .backlogged_time = 300ms, .standing_bytes = 200});
+  EXPECT_FLOAT_EQ(report_.run_queue.capacity, 2000);
+  EXPECT_FLOAT_EQ(report_.run_queue.standing_delay_s, 0.1);
+  run_for(100ms, {.input_bytes = 10, .backlogged_time = 100ms, .standing_bytes = 200});
+  EXPECT_FLOAT_EQ(report_.run_queue.standing_delay_s, 2);
+}
+
+TEST_F(CapacityEstimatorTest, NetworkDelaysAfterPausesSetNoPortCapacity) {
+  for (int pause = 0; pause < 10; ++pause) {
+    run_for(500ms, {.port_bytes = 100});
+    now_ += 200ms;
+    run_for(500ms, {.port_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
+    ASSERT_EQ(report_.port_capacity, 0);
+  }
+}
+
 TEST_F(CapacityEstimatorTest, PortLimitFallsBelowTheRateOfALastingCongestion) {
   run_for(10s, {.port_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
   EXPECT_FLOAT_EQ(report_.port_capacity, 800);
