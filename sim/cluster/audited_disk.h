@@ -52,6 +52,7 @@ class AuditedDisk final : public SimulatedDisk {
       if (record && record->type == LogRecordType::kEntry) {
         Entry entry;
         entry.parse_descriptor(record->body.subspan(sizeof(EntryRecord)));
+        entry.is_absent = read_object<EntryRecord>(record->body).payload_id == EntryRecord::kAbsentPayloadId;
         handle_entry_(entry);
       }
       // Recovery also continues after a damaged record.

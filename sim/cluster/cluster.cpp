@@ -12,6 +12,8 @@ namespace {
 NodeConfig create_config(const Schedule& schedule, const RolePlan& role, size_t index) {
   NodeConfig config =
       create_node_config(role.name, index, schedule.port_count, schedule.roles.front().node_count, schedule.port_count);
+  config.zone = schedule.zone_count > 0 ? fmt::format("zone{}", index % schedule.zone_count) : "";
+  config.controller.holder_count = schedule.holder_count;
   config.shard_count = role.shard_count;
   config.transfer_buffer_limit_bytes = role.shard_count * BufferPool::kMinLimitBytes;
   config.log.limit_bytes = role.shard_count * schedule.shard_log_limit_bytes;

@@ -32,6 +32,35 @@ void FaultInjector::lose_survivor() {
       });
 }
 
+void FaultInjector::alternate_holders() {
+  const std::vector<SimulatedNode*> holders = choose_holders();
+  const TimePoint end_time = current_end_time_;
+  if (draw(3) > 0) {
+    SimulatedStore& store = cluster_.get_store();
+    store.set_available(false);
+    schedule_undo([&store] { store.set_available(true); });
+  }
+  // Each fault outlasts a backup's stall timeout or an election timeout about half of the time.
+  for (TimePoint time = simulation_.get_time(); time < end_time; time += Duration(draw(Duration(1200ms).count()))) {
+    simulation_.schedule_at(time, [=, this] {
+      current_end_time_ = std::min(time + Duration(draw(Duration(1500ms).count())), end_time);
+      SimulatedNode& node = *holders[draw(holders.size())];
+      SimulatedNode& other = *holders[draw(holders.size())];
+      const uint64_t kind = draw(3);
+      kind == 0   ? start_node_fault(FaultKind::kPause, node)
+      : kind == 1 ? partition_pair(node, other)
+                  : impair_holder(node, other);
+    });
+  }
+  simulation_.schedule_at(draw_time_in_fault(), [=, this] {
+    current_end_time_ = end_time;
+    stop_node(*holders.front(), draw(2) == 0, draw(2) == 0 ? DiskState::kEmpty : draw_disk_state());
+    for (SimulatedNode* node : draw(3) == 0 ? holders : std::vector<SimulatedNode*>()) {
+      stop_node(*node, true, DiskState::kKept);
+    }
+  });
+}
+
 void FaultInjector::impair_holder(SimulatedNode& node, const SimulatedNode& other_holder) {
   switch (draw(9)) {
     case 0:
@@ -73,7 +102,7 @@ std::vector<SimulatedNode*> FaultInjector::choose_holders() {
   const StreamPlan& stream = schedule_.streams[draw(schedule_.streams.size())];
   const PartitionId partition = map.get_partition(stream.tenant, stream.name);
   std::vector<SimulatedNode*> nodes;
-  for (const Holder& holder : get_partitions(map, draw(2) == 0 ? kIngressRole : kSinkRole)[partition].holders) {
+  for (const Holder& holder : get_partitions(map, draw(2) == 0 ? kIngressRole : kSinkRole)[partition].list_holders()) {
     nodes.push_back(&cluster_.get_node(map.nodes[holder.shard.node].name));
     std::swap(nodes.back(), nodes[draw(nodes.size())]);
   }

@@ -21,14 +21,16 @@ void DurabilityAudit::record_durable_entry(std::string_view role, size_t node_in
         result_holders_[{result->stream_id, sequence}].insert(node_index);
       }
     }
-    if (const auto piece = parse_result_piece(view)) {
+    if (const auto piece = parse_result_piece(view); piece && !entry.is_absent) {
       sink_entry_holders_[{entry.fields.partition, view.index}].insert(node_index);
       if (!piece->is_partial) {
         result_holders_[piece->result].insert(node_index);
       }
     }
   } else if (const auto content_id = parse_chunk_checksum(view)) {
-    chunk_holders_[*content_id].insert(node_index);
+    if (!entry.is_absent) {
+      chunk_holders_[*content_id].insert(node_index);
+    }
   } else if (const auto chunk = parse_last_released_chunk(view); chunk && result_holders_[*chunk].size() < 2) {
     violations_.report_violation(
         "I11", fmt::format("{} chunks are released before two disks have their results", chunk->sequence + 1));

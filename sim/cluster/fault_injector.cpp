@@ -51,6 +51,8 @@ void FaultInjector::start_fault(const Fault& fault) {
       return lose_tail(fault.duration);
     case FaultKind::kLoseSurvivor:
       return lose_survivor();
+    case FaultKind::kAlternateHolders:
+      return alternate_holders();
     case FaultKind::kLoseCopies:
       return lose_copies();
     case FaultKind::kCorruptColdData:

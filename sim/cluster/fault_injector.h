@@ -48,6 +48,7 @@ class FaultInjector {
   /// Starts a fault that destroys no data, but makes the controller replace `node` as a holder.
   void impair_holder(SimulatedNode& node, const SimulatedNode& other_holder);
   void lose_copies();
+  void alternate_holders();
   /// The nodes that the stored map lists for a random partition of ingress or the sink, in random order.
   std::vector<SimulatedNode*> choose_holders();
   /// The disk is kept unless the budget permits `disk_state`.

@@ -13,9 +13,12 @@ std::string describe_partition(const ClusterMap& map, const PartitionInfo& parti
     text += fmt::format(", {}/{} {}", map.nodes[holder.shard.node].name, holder.shard.index,
                         kHolderStates.at(static_cast<size_t>(holder.state)));
   }
+  for (const Holder& holder : partition.standbys) {
+    text += fmt::format(", {}/{} standby", map.nodes[holder.shard.node].name, holder.shard.index);
+  }
   for (const RetiredHolder& holder : partition.retired_holders) {
     text += fmt::format(", {}/{} retired after {}", map.nodes[holder.shard.node].name, holder.shard.index,
-                        holder.last_epoch);
+                        holder.last_term);
   }
   return fmt::format("{}{}; history {}", text, partition.is_restoring ? ", restoring" : "", partition.history);
 }
@@ -65,13 +68,14 @@ void MapAudit::check_partition(const ClusterMap& map, std::string_view role, Par
     return first.shard == second.shard && first.incarnation == second.incarnation;
   };
   std::set<NodeId> nodes;
-  for (const Holder& holder : after.holders) {
+  for (const Holder& holder : after.list_holders()) {
     if (map.nodes[holder.shard.node].role != role || !nodes.insert(holder.shard.node).second) {
       report("P1", "has a holder of another role, or two on one node");
     }
   }
   if (after.epoch < before.epoch ||
-      (after.epoch == before.epoch && !std::ranges::equal(before.holders, after.holders, is_same_process))) {
+      (after.epoch == before.epoch &&
+       !std::ranges::equal(before.list_holders(), after.list_holders(), is_same_process))) {
     report("I6", "changes without a new epoch");
   }
   if (after.state == PartitionState::kActive &&

@@ -51,6 +51,7 @@ constexpr auto kFaultTypes = std::to_array<FaultType>({
     {"drop_tap_replies", 0, 1},
     {"restart_consumer", 0, 2},
     {"pause_consumer", 0, 1},
+    {"alternate_holders", 0, 0},
 });
 
 struct ProfileType {
@@ -71,6 +72,7 @@ constexpr auto kProfileTypes = std::to_array<ProfileType>({
     {"unread_tenant", 20},
     {"unusable_pipeline", 50},
     {"defective_stage", 120},
+    {"elections", 400},
 });
 
 constexpr uint32_t kLogBytes = LogSettings::kMinShardLimitBytes;
@@ -88,6 +90,8 @@ class ScheduleGenerator {
     generate_faults();
     generate_streams();
     add_profile_load();
+    schedule_.holder_count = choose({3, 3, 3, 3, 3, 3, 3, 3, 2, 4});
+    schedule_.zone_count = choose({0, 0, 0, 0, 0, 0, 0, 0, 2, 3});
     return std::move(schedule_);
   }
 
@@ -142,8 +146,8 @@ class ScheduleGenerator {
           {std::string(name), node_count, name == kControllerRole ? 1U : choose({1U, 1U, 1U, 2U})});
     };
     // Quarantined chunks stay in the log, so those of a heavy load would exceed its capacity.
-    const bool has_poison =
-        schedule_.mode != FaultMode::kLasting && !has_profile(Profile::kHeavyLoad) && !exceeds_log() && draw(0, 9) == 0;
+    const bool has_poison = schedule_.mode != FaultMode::kLasting && !has_profile(Profile::kHeavyLoad) &&
+                            !exceeds_log() && draw(0, 9) == 0 && !has_profile(Profile::kElections);
     // Profile::kLargeCheckpoints covers many large snapshots, without the time limit of a lasting fault.
     const uint32_t max_snapshot_bytes = has_profile(Profile::kHeavyLoad) && has_many_streams_ ? 5000 : 150'000;
     add_role(kControllerRole, 2);
@@ -176,6 +180,8 @@ class ScheduleGenerator {
     Fault& profile_fault = schedule_.faults[draw(0, schedule_.faults.size() - 1)];
     if (has_profile(Profile::kSurvivorLoss)) {
       profile_fault.kind = FaultKind::kLoseSurvivor;
+    } else if (has_profile(Profile::kElections)) {
+      profile_fault = {FaultKind::kAlternateHolders, profile_fault.time, 1s + draw_duration(5s)};
     } else if (has_profile(Profile::kRecovery)) {
       profile_fault.kind = FaultKind::kLoseCopies;
     } else if (has_profile(Profile::kUnusablePipeline)) {
@@ -202,13 +208,15 @@ class ScheduleGenerator {
         schedule_.mode != FaultMode::kLasting && draw(0, has_profile(Profile::kGeneral) ? 4 : 1) == 0;
 
     const size_t stream_count = draw(1, 6) * (has_many_streams_ ? 12 : 1);
-    const Duration load_time = schedule_.faults.back().time + 500ms;
+    const bool has_elections = has_profile(Profile::kElections);
+    const Duration load_time = schedule_.faults.back().time + (has_elections ? 4s : 500ms);
     for (size_t index = 0; index < stream_count; ++index) {
       StreamPlan& stream = schedule_.streams.emplace_back(StreamPlan{
           fmt::format("stream{}", index), {}, draw(0, schedule_.tap_count - 1), index > 0 && draw(0, 9) == 0});
       const Duration start_time = draw(0, 3) == 0 ? draw_duration(load_time) : 0s;
       const uint32_t max_bytes = draw_max_chunk_bytes();
-      for (size_t count = is_heavy ? (has_many_streams_ ? 300 : 60) / stream_count : draw(1, 20); count > 0; --count) {
+      for (size_t count = is_heavy ? (has_many_streams_ ? 300 : 60) / stream_count : draw(1, has_elections ? 80 : 20);
+           count > 0; --count) {
         // Half of the chunks are due just before a fault, so that it meets them in flight.
         const Duration fault_time = schedule_.faults[draw(0, schedule_.faults.size() - 1)].time;
         const Duration time =
@@ -364,9 +372,10 @@ std::string_view get_fault_name(FaultKind kind) {
 std::string describe_schedule(const Schedule& schedule) {
   constexpr std::array kModeNames{"lasting", "overlapping", "beyond_budget"};
   std::string text = fmt::format(
-      "{}, {}{}; {} partitions; {} ports of {} Mb/s;", kProfileTypes.at(static_cast<size_t>(schedule.profile)).name,
-      kModeNames.at(static_cast<size_t>(schedule.mode)), schedule.has_late_consumer ? ", late consumer" : "",
-      schedule.partition_count, schedule.port_count, schedule.port.rate_mbit_s);
+      "{}, {}{}; {} partitions of {} holders; {} zones; {} ports of {} Mb/s;",
+      kProfileTypes.at(static_cast<size_t>(schedule.profile)).name, kModeNames.at(static_cast<size_t>(schedule.mode)),
+      schedule.has_late_consumer ? ", late consumer" : "", schedule.partition_count, schedule.holder_count,
+      schedule.zone_count, schedule.port_count, schedule.port.rate_mbit_s);
   for (const RolePlan& role : schedule.roles) {
     text += fmt::format(" {} {}x{}", role.name, role.node_count, role.shard_count);
   }

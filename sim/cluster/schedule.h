@@ -43,6 +43,8 @@ enum class Profile : uint8_t {
   kUnusablePipeline,
   /// A stage has a StageDefect for one or two streams.
   kDefectiveStage,
+  /// One of the faults is FaultKind::kAlternateHolders.
+  kElections,
 };
 
 enum class FaultKind : uint8_t {
@@ -85,6 +87,9 @@ enum class FaultKind : uint8_t {
   kDropTapReplies,
   kRestartConsumer,
   kPauseConsumer,
+  /// The holders of a partition get short faults in turn, often while etcd is down, so that they replace primaries and
+  /// backups by themselves. One of them may then lose its data, also in a power loss.
+  kAlternateHolders,
 };
 
 /// Times count from the start of the load.
@@ -191,6 +196,9 @@ struct Schedule {
   size_t max_defect_exit_count = SIZE_MAX;
   size_t max_open_file_count = 0;
   Profile profile = Profile::kGeneral;
+  size_t holder_count = 3;
+  /// The nodes of each role are in this many zones in turn; 0 for no labels.
+  size_t zone_count = 0;
 };
 
 /// Without `profile`, the seed determines that too.

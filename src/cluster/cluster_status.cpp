@@ -221,7 +221,7 @@ class HealthChecker {
       if (status == nullptr || (*status)["node_id"].is_null()) {
         report(ExitCode::kUnavailable, "the partitions of node {} are not served until {}", name, awaited_event);
       } else if (const double count = sum_node_shards(*status, "log", "stalled_partition_count"); count > 0) {
-        report(ExitCode::kUnavailable, "{} partitions of node {} wait for their other holder", count, name);
+        report(ExitCode::kUnavailable, "{} partitions of node {} wait for their other holders", count, name);
       }
     }
   }

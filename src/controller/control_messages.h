@@ -23,7 +23,7 @@ inline constexpr Duration kHeartbeatInterval = kLoadControl.heartbeat_interval;
 
 /// Of all messages between nodes. Raise it, and say so in the changelog, when a node of the previous release would
 /// misread one. Clients depend only on the transport's version.
-inline constexpr uint16_t kNodeProtocolVersion = 3;
+inline constexpr uint16_t kNodeProtocolVersion = 4;
 
 /// From the node, first. Fields are only appended, so that a node of any release learns why it is refused.
 struct NodeHello {

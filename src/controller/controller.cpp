@@ -8,12 +8,13 @@
 #include "controller/map_history.h"
 #include "controller/partition_repair.h"
 #include "controller/upgrade_check.h"
+#include "routing/epoch.h"
 
 namespace eagerpipe {
 namespace {
 
 /// Nodes use a map while they save it, so a restored one skips the epochs that may have been used since.
-constexpr uint32_t kEpochMargin = 1000;
+constexpr uint32_t kEpochMargin = 1000 * kTermsPerEpoch;
 /// A new leader copies the map for each delta that it applies, which takes milliseconds with a large model.
 constexpr size_t kMaxStoredDeltaCount = 500;
 /// A leader ignores an attachment of another format. That of version 0.1.0 has format 1, or is empty.
@@ -273,14 +274,17 @@ void Controller::end_restore() {
   reset_roles();
   for (const LogRole& role : roles_) {
     for (PartitionInfo& partition : draft_.*role.partitions) {
-      partition.epoch += partition.epoch > 0 ? kEpochMargin : 0;
+      partition.epoch = partition.epoch > 0 ? get_next_epoch(partition.epoch + kEpochMargin) : 0;
+      partition.is_appointed = false;
     }
-    withdraw_partition_losses({role.name, draft_.nodes}, draft_.*role.partitions);
+    withdraw_partition_losses({role.name, draft_.nodes, std::vector<NodeObservation>(draft_.nodes.size())},
+                              draft_.*role.partitions);
   }
 }
 
 RoleView Controller::update_role_view(LogRole& role) {
   RoleView view{role.name, draft_.nodes, std::vector<NodeObservation>(draft_.nodes.size()), &role.estimator.get_load()};
+  view.holder_count = settings_.holder_count;
   if (role.name == kSinkRole) {
     view.index_offset = get_map_time_us(draft_, loop_);
   }

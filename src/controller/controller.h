@@ -24,9 +24,13 @@ struct ControllerSettings {
   /// The first map is made when this many nodes, controllers included, have connected. With 0 it is made when no node
   /// has joined for three seconds.
   uint64_t expected_node_count = 0;
+  /// The holders of each partition, of which all but two are standbys. With 2, only the controller replaces a failed
+  /// holder; more than 3 need more answers in each election. See journal/three-holders.md.
+  uint64_t holder_count = 3;
 
   void visit_settings(SettingVisitor& visitor) {
     visitor.visit("controller.expected_node_count", expected_node_count, 0, kNoNode);
+    visitor.visit("controller.holder_count", holder_count, 2, 5);
   }
 };
 

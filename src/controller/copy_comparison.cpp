@@ -26,23 +26,31 @@ bool is_restorer(const PartitionInfo& partition, ShardId shard) {
   return partition.is_restoring && partition.holders[0].shard == shard;
 }
 
-/// An empty copy adds no entry, but its offer can show that a corrupt entry of `base` was never committed.
+bool lacks_live_payloads(const CopyPosition& position) {
+  return position.corrupt_entry_count > 0 || position.lacks_payloads;
+}
+
+bool can_lead(const CopyPosition& position) {
+  return position.state == CopyState::kUsable && !position.lacks_payloads;
+}
+
+/// An empty copy adds no entry, but its offer can show that an entry without a payload was never committed.
 bool has_merged_all(const ReportedCopy& base, std::span<const ReportedCopy> copies) {
   return std::ranges::all_of(copies, [&](const ReportedCopy& copy) {
     return &copy == &base || copy.position == nullptr ||
-           (copy.position->state == CopyState::kEmpty && base.position->corrupt_entry_count == 0) ||
+           (copy.position->state == CopyState::kEmpty && !lacks_live_payloads(*base.position)) ||
            std::ranges::count(base.position->merged_sources, copy.shard) > 0;
   });
 }
 
-/// The reported copy with the latest history. Among equals it is a usable one, then one whose disk works, and then
-/// the one that already restores.
+/// The reported copy with the latest history. Among equals it is one that can lead, then a usable one, then one whose
+/// disk works, and then the one that already restores.
 const ReportedCopy* find_latest_copy(const RoleView& view, const PartitionInfo& partition,
                                      std::span<const ReportedCopy> copies, bool includes_damaged_copies) {
   const auto get_rank = [&](const ReportedCopy& copy) {
-    return std::tuple(copy.position->epoch, copy.position->last_index, copy.position->state == CopyState::kUsable,
-                      !has_disk_error(view, copy), is_restorer(partition, copy.shard),
-                      copy.position->intact_entry_count);
+    return std::tuple(copy.position->epoch, copy.position->last_index, can_lead(*copy.position),
+                      copy.position->state == CopyState::kUsable, !has_disk_error(view, copy),
+                      is_restorer(partition, copy.shard), copy.position->intact_entry_count);
   };
   const ReportedCopy* latest = nullptr;
   for (const ReportedCopy& copy : copies) {
@@ -63,18 +71,14 @@ struct Doubts {
   std::set<NodeId> restarted_nodes;
 };
 
-/// A copy of `latest_epoch` has all that was committed before that epoch, so only later holders matter. Two holders
-/// that were complete have been in every quorum since, so then only they do.
+/// A copy of `latest_term` has all that was committed before that term, so only later holders matter.
 Doubts collect_doubts(const RoleView& view, const PartitionInfo& partition, std::span<const ReportedCopy> copies,
-                      uint32_t latest_epoch) {
-  const bool had_two_copies = std::ranges::count_if(partition.holders, was_complete) >= 2;
+                      uint32_t latest_term) {
   Doubts doubts;
   for (const auto& [shard, position] : copies) {
-    const auto holder = std::ranges::find(partition.holders, shard, &Holder::shard);
     const auto retired = std::ranges::find(partition.retired_holders, shard, &RetiredHolder::shard);
-    const bool is_holder = holder != partition.holders.end();
-    const bool was_holder = retired != partition.retired_holders.end() && retired->last_epoch >= latest_epoch;
-    if (had_two_copies ? !is_holder || !was_complete(*holder) : !is_holder && !was_holder) {
+    const bool was_holder = retired != partition.retired_holders.end() && retired->last_term >= latest_term;
+    if (partition.find_holder(shard) == nullptr && !was_holder) {
       continue;
     }
     // A node that has reported a wiped log may return with its real disk.
@@ -91,15 +95,26 @@ Doubts collect_doubts(const RoleView& view, const PartitionInfo& partition, std:
   return doubts;
 }
 
-/// A usable copy that lacks only the end of the latest copy's tail fetches far less than that copy would.
-const ReportedCopy& choose_base(const RoleView& view, const ReportedCopy& latest, std::span<const ReportedCopy> copies,
-                                uint64_t committed_index) {
-  const auto usable = std::ranges::find_if(copies, [&](const ReportedCopy& copy) {
-    return copy.position != nullptr && copy.position->state == CopyState::kUsable && !has_disk_error(view, copy) &&
-           copy.position->epoch == latest.position->epoch &&
-           copy.position->last_index >= std::max(committed_index, latest.position->gap.last_index);
-  });
-  return latest.position->state == CopyState::kUsable || usable == copies.end() ? latest : *usable;
+/// A usable copy that lacks only the end of the latest copy's tail may fetch far less than that copy would. The one
+/// that already restores continues, and otherwise the one with the fewest absent payloads is chosen.
+const ReportedCopy& choose_base(const RoleView& view, const PartitionInfo& partition, const ReportedCopy& latest,
+                                std::span<const ReportedCopy> copies, uint64_t committed_index) {
+  if (can_lead(*latest.position)) {
+    return latest;
+  }
+  const auto get_cost = [&](const ReportedCopy& copy) {
+    return std::pair(!is_restorer(partition, copy.shard), copy.position->absent_entry_count);
+  };
+  const ReportedCopy* base = nullptr;
+  for (const ReportedCopy& copy : copies) {
+    if (copy.position != nullptr && copy.position->state == CopyState::kUsable && !has_disk_error(view, copy) &&
+        copy.position->epoch == latest.position->epoch &&
+        copy.position->last_index >= std::max(committed_index, latest.position->gap.last_index) &&
+        (base == nullptr || get_cost(copy) < get_cost(*base))) {
+      base = &copy;
+    }
+  }
+  return base != nullptr ? *base : latest;
 }
 
 /// If `base` may lack the space for its gap, returns an earlier copy that covers the gap and has the space for all of
@@ -113,7 +128,7 @@ const ReportedCopy* find_prefix_with_room(const RoleView& view, const PartitionI
   };
   const IndexGap& gap = base.position->gap;
   const auto prefix = std::ranges::find_if(copies, [&](const ReportedCopy& copy) {
-    return copy.position != nullptr && copy.position->state == CopyState::kUsable &&
+    return copy.position != nullptr && can_lead(*copy.position) &&
            copy.position->epoch >= std::max(partition.history_epoch, gap.last_epoch) &&
            copy.position->last_index >= gap.last_index && has_room(copy, base) && !has_room(base, copy);
   });
@@ -127,8 +142,7 @@ CopyVerdict compare_accepting_loss(const RoleView& view, const PartitionInfo& pa
     return {kRestore};
   }
   // The restorer takes the partition's epoch when it has given up what is lost.
-  return {latest->position->epoch == partition.epoch && latest->position->state == CopyState::kUsable ? kActivate
-                                                                                                      : kRestore,
+  return {latest->position->epoch == partition.epoch && can_lead(*latest->position) ? kActivate : kRestore,
           latest->shard};
 }
 
@@ -153,8 +167,8 @@ CopyVerdict compare_without_loss(const RoleView& view, const PartitionInfo& part
       latest->position->last_index < committed_index || erased_nodes.size() > 1) {
     return failure;
   }
-  const ReportedCopy& base = choose_base(view, *latest, copies, committed_index);
-  const bool has_holes = !base.position->gap.is_empty() || base.position->corrupt_entry_count > 0;
+  const ReportedCopy& base = choose_base(view, partition, *latest, copies, committed_index);
+  const bool has_holes = !base.position->gap.is_empty() || lacks_live_payloads(*base.position);
   if (!has_holes && &base == latest) {
     return {kActivate, base.shard};
   }
@@ -236,6 +250,9 @@ std::string describe_loss(const RoleView& view, std::span<const ReportedCopy> co
     } else {
       part += fmt::format(" has {} intact and {} corrupt entries up to index {}", position->intact_entry_count,
                           position->corrupt_entry_count, position->last_index);
+      if (position->absent_entry_count > 0) {
+        part += fmt::format(" and {} without their payloads", position->absent_entry_count);
+      }
       if (position->gap.is_unbounded()) {
         part += " and has lost records";
       } else if (!position->gap.is_empty()) {

@@ -29,6 +29,12 @@ Layout::Layout(const RoleView& view, const std::vector<PartitionInfo>& partition
   }
 }
 
+const Layout::Usage& Layout::get_usage(ShardId shard) const {
+  // A retired holder on a node that is not eligible can become a primary without ever being counted.
+  static const Usage kUnused;
+  return shard.index < usages_[shard.node].size() ? usages_[shard.node][shard.index] : kUnused;
+}
+
 Layout::Usage& Layout::find_or_add_usage(ShardId shard) {
   std::vector<Usage>& usages = usages_[shard.node];
   usages.resize(std::max<size_t>(usages.size(), shard.index + 1));
@@ -38,6 +44,9 @@ Layout::Usage& Layout::find_or_add_usage(ShardId shard) {
 void Layout::count(const PartitionInfo& partition, double load, int step) {
   if (partition.holders.empty()) {
     return;
+  }
+  for (const Holder& standby : partition.standbys) {
+    find_or_add_usage(standby.shard).standby_count += step;
   }
   const ShardId backup = partition.holders.back().shard;
   Usage& primary = find_or_add_usage(partition.holders.front().shard);
@@ -88,7 +97,8 @@ std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders, do
   for (const ShardId shard : eligible_shards_) {
     const PairState pair_state = view_.get_pair_state(primary.node, shard.node);
     if (pair_state == PairState::kStalled || !is_allowed(shard) ||
-        std::ranges::any_of(holders, [shard](const Holder& holder) { return holder.shard.node == shard.node; })) {
+        std::ranges::any_of(holders,
+                            [&](const Holder& holder) { return view_.is_same_host(holder.shard.node, shard.node); })) {
       continue;
     }
     const auto follower = follower_counts.find(shard);
@@ -99,6 +109,20 @@ std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders, do
     const std::tuple cost(pair_state, view_.is_same_zone(primary.node, shard.node),
                           (get_usage(shard).loads[kReceive] + load) / view_.get_weight(shard) + spread_cost, distance);
     if (!best || cost < best_cost) {
+      best = shard;
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
+std::optional<ShardId> Layout::choose_standby(ShardId primary, absl::FunctionRef<bool(ShardId)> is_allowed) const {
+  std::optional<ShardId> best;
+  std::tuple<PairState, bool, size_t, int> best_cost;
+  for (const ShardId shard : eligible_shards_) {
+    const std::tuple cost(view_.get_pair_state(primary.node, shard.node), view_.get_used_fraction(shard) >= 1,
+                          std::max(get_distance(primary, shard), kFollowerDistance), get_usage(shard).standby_count);
+    if ((!best || cost < best_cost) && is_allowed(shard)) {
       best = shard;
       best_cost = cost;
     }

@@ -14,7 +14,7 @@ namespace eagerpipe {
 /// The used fraction of a log above which it takes no further copy. A sink starts to refuse some tenants there.
 inline constexpr double kMaxTargetUsedFraction = 0.8;
 
-/// During a planned move a partition has three holders: the primary, the backup that leaves, and its replacement.
+/// During a planned move a partition has three full holders: the primary, the backup that leaves, and its replacement.
 inline bool is_moving(const PartitionInfo& partition) {
   return partition.holders.size() == 3;
 }
@@ -33,6 +33,7 @@ class Layout {
     /// By LoadDirection, in the unit of RoleLoad.
     std::array<double, 2> loads{};
     int copy_count = 0;
+    int standby_count = 0;
     /// Into get_eligible_shards(), if the shard is eligible.
     size_t ring_index = 0;
     /// Partitions of this primary by backup. Never iterated.
@@ -47,7 +48,7 @@ class Layout {
   /// The shards that may get more partitions. They form a ring, in which neighbors are on different nodes where
   /// possible. A partition that stays among neighbors keeps its peers in the other roles, so it needs no new links.
   const std::vector<ShardId>& get_eligible_shards() const { return eligible_shards_; }
-  const Usage& get_usage(ShardId shard) const { return usages_[shard.node][shard.index]; }
+  const Usage& get_usage(ShardId shard) const;
   /// The share of a shard with weight 1.
   double get_full_load(LoadDirection direction) const { return direction == kReceive ? 2 * full_load_ : full_load_; }
   /// A level is a load in multiples of the shard's share.
@@ -65,11 +66,13 @@ class Layout {
   bool has_room(ShardId source, ShardId target) const;
 
   std::optional<ShardId> choose_primary() const;
-  /// Returns a lightly used shard on a node that is not among `holders`: in another zone than the first holder if
+  /// Returns a lightly used shard on a host that is not among `holders`: in another zone than the first holder if
   /// possible, and its neighbor or follower unless another shard has far less load.
   std::optional<ShardId> choose_backup(
       std::span<const Holder> holders, double load,
       absl::FunctionRef<bool(ShardId)> is_allowed = [](ShardId /*shard*/) { return true; }) const;
+  /// Returns the allowed shard with the fewest standbys, among the healthy neighbors of `primary` if possible.
+  std::optional<ShardId> choose_standby(ShardId primary, absl::FunctionRef<bool(ShardId)> is_allowed) const;
 
  private:
   void count(const PartitionInfo& partition, double load, int step);

@@ -112,10 +112,14 @@ bool have_sink_primaries_applied(const ClusterMap& stored_map, const Membership&
     if (partition.state != PartitionState::kActive) {
       return true;
     }
-    const NodeInfo& primary = stored_map.nodes[partition.holders.front().shard.node];
-    const Membership::Member* member = membership.find_member(primary);
-    const uint64_t version = member != nullptr ? member->heartbeat.map_version : 0;
-    return version >= min_version && version <= stored_map.version;
+    // Any holder that runs may be elected.
+    return std::ranges::all_of(partition.list_holders(), [&](const Holder& holder) {
+      const NodeInfo& node = stored_map.nodes[holder.shard.node];
+      const Membership::Member* member = membership.find_member(node);
+      const uint64_t version = member != nullptr ? member->heartbeat.map_version : 0;
+      return (version >= min_version && version <= stored_map.version) ||
+             (!node.is_running() && holder.shard != partition.get_primary());
+    });
   });
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/load_control.h"
+#include "controller/holder_changes.h"
 
 namespace eagerpipe {
 namespace {
@@ -22,8 +23,9 @@ bool has_several_zones(const RoleView& view) {
 }  // namespace
 
 void start_backup_move(const RoleView& view, PartitionInfo& partition, ShardId target) {
+  const PartitionInfo before = partition;
   partition.holders.push_back(view.make_holder(target, HolderState::kBackfilling));
-  ++partition.epoch;
+  finish_holder_change(before, partition);
 }
 
 MovePlanner::MovePlanner(const RoleView& view, std::vector<PartitionInfo>& partitions)
@@ -102,7 +104,8 @@ bool MovePlanner::may_take_load(ShardId shard, LoadDirection direction, bool is_
 bool MovePlanner::may_become_backup(PartitionId id, ShardId target, bool is_urgent) {
   const ShardId primary = partitions_[id].holders[0].shard;
   const ShardId backup = partitions_[id].holders[1].shard;
-  return target.node != primary.node && target.node != backup.node && may_take_load(target, kReceive, is_urgent) &&
+  return !view_.is_same_host(target.node, primary.node) && !view_.is_same_host(target.node, backup.node) &&
+         may_take_load(target, kReceive, is_urgent) &&
          view_.get_pair_state(primary.node, target.node) == PairState::kHealthy && layout_.has_room(backup, target) &&
          (!view_.is_same_zone(primary.node, target.node) || view_.is_same_zone(primary.node, backup.node));
 }
@@ -361,8 +364,9 @@ void MovePlanner::swap_holders(PartitionId id) {
   PartitionInfo& partition = partitions_[id];
   record_move(id, kTransmit, partition.holders[0].shard, partition.holders[1].shard);
   layout_.remove(partition, get_load(id));
+  const PartitionInfo before = partition;
   std::swap(partition.holders[0], partition.holders[1]);
-  ++partition.epoch;
+  finish_holder_change(before, partition);
   layout_.add(partition, get_load(id));
 }
 

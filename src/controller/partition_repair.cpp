@@ -1,14 +1,17 @@
 #include "controller/partition_repair.h"
 
 #include <algorithm>
+#include <set>
 
 #include <absl/container/flat_hash_set.h>
 
 #include "base/error.h"
 #include "base/hash.h"
 #include "controller/copy_comparison.h"
-#include "controller/layout.h"
+#include "controller/holder_changes.h"
+#include "controller/standby_planner.h"
 #include "replication/branch_rank.h"
+#include "routing/epoch.h"
 #include "storage/log_space.h"
 
 namespace eagerpipe {
@@ -22,12 +25,6 @@ void move_to_front(PartitionInfo& partition, size_t holder_index) {
   std::rotate(partition.holders.begin(), holder, holder + 1);
 }
 
-/// Positions stay valid between kWaiting and kLost, so that change keeps the epoch.
-bool needs_new_epoch(const PartitionInfo& before, const PartitionInfo& after) {
-  return before.holders != after.holders || before.get_primary() != after.get_primary() ||
-         before.is_restoring != after.is_restoring || before.is_loss_accepted != after.is_loss_accepted;
-}
-
 bool has_two_complete_copies(const std::vector<NodeInfo>& nodes, const PartitionInfo& partition) {
   return partition.state == PartitionState::kActive &&
          std::ranges::count_if(partition.holders, [&](const Holder& holder) {
@@ -36,21 +33,23 @@ bool has_two_complete_copies(const std::vector<NodeInfo>& nodes, const Partition
          }) >= 2;
 }
 
-/// Lists each process that `after` no longer has as a holder. A shard keeps its earliest incarnation, which shows that
-/// it has restarted.
-void retire_former_holders(const PartitionInfo& before, PartitionInfo& after) {
-  for (const Holder& holder : before.holders) {
-    const auto current = std::ranges::find(after.holders, holder.shard, &Holder::shard);
-    if (current != after.holders.end() && current->incarnation == holder.incarnation) {
-      continue;
-    }
-    const auto retired = std::ranges::find(after.retired_holders, holder.shard, &RetiredHolder::shard);
-    if (retired == after.retired_holders.end()) {
-      after.retired_holders.push_back({holder.shard, holder.incarnation, before.epoch});
-    } else {
-      retired->last_epoch = before.epoch;
+void require_verification(std::span<Holder> holders) {
+  for (Holder& holder : holders) {
+    holder.state = is_complete(holder) ? HolderState::kUnverified : holder.state;
+  }
+}
+
+/// The winner changes places with the primary that it has replaced, so nothing is copied if that one returns.
+void adopt_election(PartitionInfo& partition, ShardId winner) {
+  for (Holders* holders : {&partition.holders, &partition.standbys}) {
+    if (auto* holder = std::ranges::find(*holders, winner, &Holder::shard); holder != holders->end()) {
+      std::swap(*holder, partition.holders[0]);
+      holder->state = holders == &partition.standbys ? HolderState::kBackfilling : holder->state;
+      break;
     }
   }
+  require_verification(partition.holders);
+  partition.holders[0].state = HolderState::kComplete;
 }
 
 /// A copy of `copy_epoch` has committed entries that the holders lack. They may have used those indexes again, so no
@@ -58,7 +57,7 @@ void retire_former_holders(const PartitionInfo& before, PartitionInfo& after) {
 PartitionInfo declare_contradicted(PartitionInfo partition, uint32_t copy_epoch) {
   partition.state = PartitionState::kLost;
   partition.epoch = std::max(partition.epoch, copy_epoch);
-  partition.min_copy_epoch = partition.epoch + 1;
+  partition.min_copy_epoch = get_next_epoch(partition.epoch);
   for (Holder& holder : partition.holders) {
     holder.state = HolderState::kBackfilling;
   }
@@ -143,13 +142,13 @@ class Repair {
  private:
   using CopyKey = std::pair<PartitionId, ShardId>;
 
-  bool is_current(PartitionId id, uint32_t epoch) const {
-    return id < partitions_.size() && partitions_[id].epoch == epoch;
+  bool is_current(PartitionId id, uint32_t term) const {
+    return id < partitions_.size() && is_term_of_epoch(term, partitions_[id].epoch);
   }
 
   void index_report(ShardId reporter, const LogReport& report) {
     for (const CopyPosition& position : report.positions) {
-      if (is_current(position.partition, position.map_epoch)) {
+      if (position.partition < partitions_.size() && partitions_[position.partition].epoch == position.map_epoch) {
         positions_[{position.partition, reporter}] = &position;
         record_copy(reporter, position);
         if (position.contradicts_map) {
@@ -158,30 +157,49 @@ class Repair {
         }
       }
     }
-    for (const CorruptCopy& copy : report.corrupt_copies) {
-      if (is_current(copy.partition, copy.epoch)) {
-        corrupt_copies_.insert({copy.partition, reporter});
+    for (const auto& [id, term] : report.corrupt_copies) {
+      if (is_current(id, term)) {
+        corrupt_copies_.insert({id, reporter});
       }
     }
-    for (const BlockedBackfill& backfill : report.blocked_backfills) {
-      if (is_current(backfill.partition, backfill.epoch)) {
-        blocked_backfills_.insert({backfill.partition, partitions_[backfill.partition].holders.back().shard});
+    for (const auto& [id, term] : report.won_elections) {
+      if (is_current(id, term) && partitions_[id].find_holder(reporter) != nullptr) {
+        election_winners_[id] = std::max(election_winners_[id], std::pair(term, reporter));
+      }
+    }
+    const auto is_from_primary = [&](PartitionId id, uint32_t term) {
+      return is_current(id, term) && partitions_[id].get_primary() == reporter;
+    };
+    for (const auto& [id, term] : report.blocked_elections) {
+      if (is_from_primary(id, term)) {
+        blocked_elections_.insert(id);
+      }
+    }
+    for (const auto& [id, term] : report.blocked_backfills) {
+      if (is_from_primary(id, term)) {
+        blocked_backfills_.insert({id, partitions_[id].holders.back().shard});
       }
     }
     for (const SynchronizedFollower& follower : report.synchronized_followers) {
-      if (!is_current(follower.partition, follower.epoch) ||
-          partitions_[follower.partition].get_primary() != reporter) {
-        continue;
+      if (is_from_primary(follower.partition, follower.term)) {
+        record_synchronized_follower(follower);
       }
-      PartitionInfo& partition = partitions_[follower.partition];
-      for (Holder& holder : partition.holders) {
-        if (holder.shard == follower.shard &&
-            (!is_complete(holder) || (partition.min_copy_epoch == 0 && follower.is_primary_durable))) {
-          holder.state = HolderState::kComplete;
-          partition.min_copy_epoch = follower.is_primary_durable ? partition.epoch : partition.min_copy_epoch;
-          is_changed_ = true;
-        }
-      }
+    }
+  }
+
+  void record_synchronized_follower(const SynchronizedFollower& follower) {
+    PartitionInfo& partition = partitions_[follower.partition];
+    auto* const holder = std::ranges::find(partition.holders, follower.shard, &Holder::shard);
+    if (holder == partition.holders.end()) {
+      return;
+    }
+    if (!is_complete(*holder) || (partition.min_copy_epoch == 0 && follower.is_primary_durable)) {
+      holder->state = HolderState::kComplete;
+      partition.min_copy_epoch = follower.is_primary_durable ? follower.term : partition.min_copy_epoch;
+      is_changed_ = true;
+    }
+    if (follower.is_primary_durable && view_.is_live(*holder) && view_.is_live(partition.holders[0])) {
+      replicated_partitions_.insert(follower.partition);
     }
   }
 
@@ -236,16 +254,28 @@ class Repair {
     return partition.epoch > 0 &&
            (partition.state != PartitionState::kActive || !std::ranges::all_of(partition.holders, is_intact) ||
             (is_moving(partition) && is_complete(partition.holders.back())) ||
-            is_backfill_target_full(id, partition.holders) ||
-            (!partition.retired_holders.empty() && has_two_complete_copies(view_.nodes, partition)));
+            is_backfill_target_full(id, partition.holders) || standby_planner_.needs_update(partition) ||
+            election_winners_.contains(id) || blocked_elections_.contains(id) ||
+            (!partition.retired_holders.empty() && replicated_partitions_.contains(id)));
   }
 
   PartitionInfo repair(PartitionId id) {
     load_ = view_.load->get_expected(id);
     PartitionInfo partition = partitions_[id];
-    const std::optional<size_t> survivor = find_survivor(id);
+    if (const auto winner = election_winners_.find(id); winner != election_winners_.end()) {
+      adopt_election(partition, winner->second.second);
+    } else if (blocked_elections_.contains(id)) {
+      require_verification(partition.holders);
+    }
+    const std::optional<size_t> survivor = find_survivor(id, partition);
     if (survivor && !view_.observations[partition.holders[*survivor].shard.node].is_confirmed) {
-      return partition;
+      return partitions_[id];
+    }
+    // A standby may have had the second copy of some payloads.
+    const bool has_lost_standby =
+        !std::ranges::all_of(partition.standbys, [this](const Holder& standby) { return view_.is_healthy(standby); });
+    for (Holder& standby : partition.standbys) {
+      adopt_restart(standby);
     }
     for (Holder& holder : partition.holders) {
       if (is_corrupt(id, holder)) {
@@ -255,29 +285,50 @@ class Repair {
     }
     if (survivor) {
       activate(id, partition, *survivor);
+      if (has_lost_standby) {
+        require_verification(std::span(partition.holders).subspan(1));
+      }
     } else if (partition.state == PartitionState::kActive) {
       partition.state = PartitionState::kWaiting;
       if (!view_.committed_indexes.empty()) {
         partition.min_last_index = std::max(partition.min_last_index, view_.committed_indexes[id]);
       }
-    } else if (partition.holders == partitions_[id].holders) {
+    } else if (partition.list_holders() == partitions_[id].list_holders()) {
       apply_verdict(id, partition);
     }
     return partition;
   }
 
-  /// The first live holder that has every committed entry, healthy if possible.
-  std::optional<size_t> find_survivor(PartitionId id) const {
-    const Holders& holders = partitions_[id].holders;
+  /// The first live holder that is complete, healthy if possible. It may still lack what has committed through a
+  /// standby, which it fetches in its election. So none counts once a recovery has begun to give entries up.
+  std::optional<size_t> find_survivor(PartitionId id, const PartitionInfo& partition) const {
+    const Holders& holders = partition.holders;
     std::optional<size_t> survivor;
-    for (size_t index = 0; index < holders.size(); ++index) {
+    for (size_t index = 0; index < holders.size() && !partition.is_giving_up_entries(); ++index) {
       const Holder& holder = holders[index];
       if (is_complete(holder) && view_.is_live(holder) && !is_corrupt(id, holder) &&
           (!survivor || (view_.is_healthy(holder) && !view_.is_healthy(holders[*survivor])))) {
         survivor = index;
       }
     }
-    return survivor;
+    return survivor && can_find_quorum(partition, *survivor) ? survivor : std::nullopt;
+  }
+
+  /// Whether enough listed processes run for the holder at `index` to lead in a new epoch (replication/election.h).
+  bool can_find_quorum(const PartitionInfo& partition, size_t index) const {
+    std::set<NodeId> missing_nodes;
+    size_t live_count = 0;
+    for (const Holder& holder : partition.list_holders()) {
+      view_.is_live(holder) ? void(++live_count) : void(missing_nodes.insert(holder.shard.node));
+    }
+    for (const RetiredHolder& retired : partition.retired_holders) {
+      if (retired.last_term != 0 && !view_.is_live({retired.shard, retired.incarnation})) {
+        missing_nodes.insert(retired.shard.node);
+      }
+    }
+    const bool is_incumbent = partition.state == PartitionState::kActive && index == 0;
+    return missing_nodes.size() <= 1 ||
+           (is_incumbent && (live_count > 1 || (partition.is_appointed && !permits_election(partition))));
   }
 
   void adopt_restart(Holder& holder) const {
@@ -303,6 +354,9 @@ class Repair {
     }
     partition.is_restoring = partition.is_loss_accepted = false;
     replace_followers(id, partition);
+    if (standby_planner_.needs_update(partition)) {
+      standby_planner_.update_standbys(partition, get_layout());
+    }
   }
 
   /// A failed follower stays if nothing can replace it; no entry commits without it then. A complete one that still
@@ -342,7 +396,8 @@ class Repair {
       if (view_.is_eligible(shard.node) && shard.index < view_.nodes[shard.node].shards.size() &&
           view_.get_used_fraction(shard) <
               std::min(view_.get_used_fraction(holders.back().shard) - kMinSpaceGain, kMaxBackfillFraction) &&
-          std::ranges::none_of(holders, [shard](const Holder& holder) { return holder.shard.node == shard.node; })) {
+          std::ranges::none_of(
+              holders, [&](const Holder& holder) { return view_.is_same_host(holder.shard.node, shard.node); })) {
         holders.back() = view_.make_holder(shard, HolderState::kBackfilling);
         return;
       }
@@ -397,7 +452,7 @@ class Repair {
       for (Holder& holder : partition.holders) {
         const CopyPosition* position = std::ranges::find(copies, holder.shard, &ReportedCopy::shard)->position;
         const bool may_be_complete = was_complete(holder) && !partition.is_giving_up_entries() && position != nullptr &&
-                                     position->state == CopyState::kUsable &&
+                                     position->state == CopyState::kUsable && !position->lacks_payloads &&
                                      position->last_index >= winner_position.committed_index;
         holder.state = may_be_complete ? HolderState::kUnverified : HolderState::kBackfilling;
       }
@@ -405,15 +460,17 @@ class Repair {
       partition.index_offset = std::max(partition.index_offset, get_clock_offset(partition, view_));
       move_to_front(partition, winner);
       start_branch(partition, winner_position);
+      partition.is_appointed = true;
       activate(id, partition, 0);
     }
   }
 
-  /// A shard that is no holder replaces the one on its node, or else the last one.
+  /// A shard that is no full holder replaces the one on its host, or else the last one.
   size_t find_or_add_holder(PartitionInfo& partition, ShardId shard) const {
     Holders& holders = partition.holders;
-    const auto holder = std::find_if(holders.begin(), holders.end() - 1,
-                                     [shard](const Holder& other) { return other.shard.node == shard.node; });
+    const auto holder = std::find_if(holders.begin(), holders.end() - 1, [&](const Holder& other) {
+      return view_.is_same_host(other.shard.node, shard.node);
+    });
     if (holder->shard != shard) {
       *holder = view_.make_holder(shard, HolderState::kBackfilling);
     }
@@ -422,15 +479,18 @@ class Repair {
 
   void replace(PartitionId id, PartitionInfo partition) {
     PartitionInfo& current = partitions_[id];
-    retire_former_holders(current, partition);
-    if (has_two_complete_copies(view_.nodes, partition) || current.history_epoch != partition.history_epoch) {
+    finish_holder_change(current, partition);
+    if (current.history_epoch != partition.history_epoch) {
       partition.retired_holders.clear();
+    } else if (replicated_partitions_.contains(id) && has_two_complete_copies(view_.nodes, partition)) {
+      // The report says nothing about those that this change retires.
+      std::erase_if(partition.retired_holders,
+                    [&](const RetiredHolder& retired) { return retired.last_term < current.epoch; });
     }
     if (partition == current) {
       return;
     }
     check_copies_retained(view_.nodes, current, partition);
-    partition.epoch += needs_new_epoch(current, partition) ? 1 : 0;
     if (layout_) {
       layout_->remove(current, view_.load->get_expected(id));
       layout_->add(partition, view_.load->get_expected(id));
@@ -449,6 +509,12 @@ class Repair {
   std::map<PartitionId, uint32_t> contradicting_epochs_;
   absl::flat_hash_set<CopyKey> corrupt_copies_;
   absl::flat_hash_set<CopyKey> blocked_backfills_;
+  /// The primary of the highest reported term, if that is not the first holder.
+  absl::flat_hash_map<PartitionId, std::pair<uint32_t, ShardId>> election_winners_;
+  absl::flat_hash_set<PartitionId> blocked_elections_;
+  /// Those whose primary reports that two running holders have every payload of earlier epochs.
+  absl::flat_hash_set<PartitionId> replicated_partitions_;
+  const StandbyPlanner standby_planner_{view_};
   const std::map<PartitionId, int64_t> blocked_sizes_ = view_.collect_blocked_sizes();
   /// Of the copies that this pass has assigned in place of full targets.
   std::map<ShardId, int64_t> added_bytes_;
@@ -485,24 +551,27 @@ bool assign_partitions(const RoleView& view, std::vector<PartitionInfo>& partiti
   }
   Layout layout(view, partitions);
   const std::vector<ShardId>& shards = layout.get_eligible_shards();
-  if (shards.size() < 2 || shards[0].node == shards[1].node) {
+  if (std::ranges::all_of(shards, [&](ShardId shard) { return view.is_same_host(shard.node, shards[0].node); })) {
     return false;
   }
   const std::vector<PartitionId> ids = list_in_dealing_order(partitions.size(), shards.size());
   for (size_t turn = 0; turn < ids.size(); ++turn) {
-    partitions[ids[turn]] = {.epoch = 1,
+    partitions[ids[turn]] = {.epoch = get_next_epoch(0),
                              .state = PartitionState::kActive,
                              .holders = {view.make_holder(shards[turn % shards.size()], HolderState::kComplete)},
                              .min_copy_epoch = 0,
                              .index_offset = view.index_offset,
-                             .history_offset = view.index_offset};
+                             .history_offset = view.index_offset,
+                             .is_appointed = true};
     layout.add(partitions[ids[turn]], 1);
   }
+  const StandbyPlanner standby_planner(view);
   for (const PartitionId id : ids) {
     PartitionInfo& partition = partitions[id];
     const ShardId backup = layout.choose_backup(partition.holders, 1).value();
     layout.remove(partition, 1);
     partition.holders.push_back(view.make_holder(backup, HolderState::kComplete));
+    standby_planner.update_standbys(partition, layout);
     layout.add(partition, 1);
   }
   return true;

@@ -8,10 +8,11 @@
 
 namespace eagerpipe {
 
-/// Gives each partition that never had holders its two, if the role has two eligible nodes.
+/// Gives each partition that never had holders its first ones, if the role has eligible nodes on two hosts.
 bool assign_partitions(const RoleView& view, std::vector<PartitionInfo>& partitions);
 
-/// Applies the logs' reports, replaces failed holders, promotes survivors, and ends moves whose backfill has ended.
+/// Applies the logs' reports, replaces failed holders, names the next primaries, and ends moves whose backfill has
+/// ended.
 bool repair_partitions(const RoleView& view, std::vector<PartitionInfo>& partitions);
 
 /// Raises `indexes` to what the primaries report, and forgets those that a recovery may give up.

@@ -92,6 +92,8 @@ struct RoleView {
   std::set<ShardId> underused_shards;
   /// As LogReport::backlogged_partitions, of all ingress shards. It may have invalid identifiers.
   std::set<PartitionId> backlogged_partitions;
+  /// As ControllerSettings::holder_count.
+  size_t holder_count = 3;
 
   bool has_reported_overload(Overload overload) const {
     return std::ranges::any_of(observations, [overload](const NodeObservation& observation) {
@@ -171,6 +173,10 @@ struct RoleView {
 
   bool is_same_zone(NodeId first, NodeId second) const {
     return !nodes[first].zone.empty() && nodes[first].zone == nodes[second].zone;
+  }
+
+  bool is_same_host(NodeId first, NodeId second) const {
+    return first == second || nodes[first].shares_host_with(nodes[second]);
   }
 
   Holder make_holder(ShardId shard, HolderState state) const { return {shard, nodes[shard.node].incarnation, state}; }

@@ -28,7 +28,7 @@ const char* get_name(const Names& names, Enum value) {
 /// Why a partition commits nothing; empty if it does.
 std::string explain_unavailability(const ClusterMap& map, const PartitionInfo& partition) {
   if (partition.epoch == 0) {
-    return "they have no holders yet: the role needs two nodes";
+    return "they have no holders yet: the role needs two nodes on different hosts";
   }
   std::vector<std::string> names;
   std::vector<std::string> down_names;
@@ -45,7 +45,7 @@ std::string explain_unavailability(const ClusterMap& map, const PartitionInfo& p
   std::ranges::sort(names);
   std::ranges::sort(down_names);
   if (partition.state == PartitionState::kLost) {
-    return fmt::format("the copies on {} are empty, corrupt or old; `cluster recover` accepts the loss",
+    return fmt::format("too many of the copies on {} are empty, corrupt or old; `cluster recover` accepts the loss",
                        fmt::join(names, " and "));
   }
   if (partition.is_loss_accepted) {
@@ -145,6 +145,9 @@ json describe_partitions(const std::vector<PartitionInfo>& partitions) {
       holder_entry["node"] = holder.shard.node;
       holder_entry["shard"] = holder.shard.index;
       holder_entry["state"] = get_name(kHolderStateNames, holder.state);
+    }
+    for (const Holder& standby : partition.standbys) {
+      holders.push_back({{"node", standby.shard.node}, {"shard", standby.shard.index}, {"state", "standby"}});
     }
     json& retired_holders = entry["retired_holders"] = json::array();
     for (const RetiredHolder& retired : partition.retired_holders) {

@@ -41,6 +41,7 @@ class AcknowledgmentMeter {
     if (is_timing() && session_->acknowledged_index >= index_) {
       session_.reset();
       last_sample_ = now - start_time_;
+      mean_sample_ += (last_sample_ - mean_sample_) / 4;
       meter_.record_sojourn(last_sample_);
       has_sample_ = true;
     }
@@ -58,6 +59,8 @@ class AcknowledgmentMeter {
 
   /// Null while the link is idle.
   std::optional<Duration> get_standing_delay() const { return delay_.get(); }
+  /// Of the last few entries that were acknowledged, so a pending one does not raise it.
+  Duration get_usual_delay() const { return mean_sample_; }
   /// Follows the link's queue within one round trip. It is zero while no entry is pending.
   Duration get_current_delay(TimePoint now) const {
     return is_timing() ? std::max(last_sample_, now - start_time_) : Duration::zero();
@@ -70,6 +73,7 @@ class AcknowledgmentMeter {
   EntryIndex index_ = 0;
   TimePoint start_time_;
   Duration last_sample_{};
+  Duration mean_sample_{};
   bool has_sample_ = false;
   QueueMeter meter_;
   RecentDelay delay_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "routing/cluster_map.h"
+#include "routing/epoch.h"
 #include "storage/partition_copy.h"
 
 namespace eagerpipe::replication {
@@ -13,12 +14,13 @@ inline bool is_of_other_history(const PartitionCopy& copy, const PartitionInfo& 
     return copy.get_entry_count() > 0;
   }
   // A later epoch alone proves nothing: a restore of the map may abandon one in which nothing has committed.
-  if (copy.header.epoch <= assignment.epoch) {
+  const uint32_t next_epoch = get_next_epoch(assignment.epoch);
+  if (copy.header.epoch < next_epoch) {
     return false;
   }
   const PartitionCopy::Entries& entries = copy.get_entries();
   const auto first_uncommitted = entries.upper_bound(committed_index);
-  return first_uncommitted != entries.begin() && std::prev(first_uncommitted)->second->fields.epoch > assignment.epoch;
+  return first_uncommitted != entries.begin() && std::prev(first_uncommitted)->second->fields.epoch >= next_epoch;
 }
 
 /// Whether the holder of `assignment` that has `current_path` and `last_index` lacks live entries that `copy` knows to

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "routing/epoch.h"
+
 namespace eagerpipe::replication {
 namespace {
 
@@ -41,8 +43,8 @@ bool CopyProver::is_claim_valid(const CopyClaim& claim) const {
     return false;
   }
   const PartitionCopy& copy = store_.get_partition(claim.partition);
-  return assignments[claim.partition].epoch == claim.epoch && copy.header.epoch == claim.epoch && !copy.has_holes() &&
-         store_.describe_disk_error().empty();
+  return assignments[claim.partition].epoch == claim.epoch && is_term_of_epoch(copy.header.epoch, claim.epoch) &&
+         !copy.has_holes() && copy.get_absent_count() == 0 && store_.describe_disk_error().empty();
 }
 
 CopyClaim CopyProver::limit_claim(CopyClaim claim) const {

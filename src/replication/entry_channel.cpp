@@ -7,6 +7,8 @@ namespace {
 
 /// Stands for an entry's messages in the flow control of reads, and so bounds the entries in flight.
 constexpr size_t kEntryOverheadBytes = 256;
+constexpr size_t kMaxBareEntryBytes =
+    sizeof(BareEntry) + sizeof(EntryFields) + 4 * sizeof(Release) + kMaxEntryMetadataBytes;
 
 }  // namespace
 
@@ -47,7 +49,7 @@ void EntryChannel::send_entry(const std::shared_ptr<Session>& session, EntryPoin
     return;
   }
   const uint32_t sent_bytes = writer != 0 ? entry->fields.payload_bytes : 0;
-  transfers_.push_back({session, std::move(entry), writer, sent_bytes});
+  transfers_.push_back({session, std::move(entry), writer, true, sent_bytes});
   session->queued_count += is_backfill_ ? 0 : 1;
   context_.on_progress();
 }
@@ -65,6 +67,36 @@ void EntryChannel::send_whole_entry(const std::shared_ptr<Session>& session, con
   const WriterId writer = open_writer(payload.size(), may_use_reserve);
   send_data(writer, payload);
   send_entry(session, entry, writer);
+}
+
+void EntryChannel::send_descriptors(std::vector<std::shared_ptr<Session>>& sessions) {
+  message_.clear();
+  std::erase_if(sessions, [this](const std::shared_ptr<Session>& session) {
+    std::deque<EntryPointer>& entries = session->unsent_entries;
+    for (; !entries.empty() && session->queued_count == 0 && (!message_.empty() || is_writable());
+         entries.pop_front()) {
+      append_descriptor(*session, *entries.front());
+    }
+    session->is_batch_queued = !entries.empty();
+    return entries.empty();
+  });
+  flush_descriptors();
+}
+
+void EntryChannel::append_descriptor(const Session& session, const Entry& entry) {
+  append_bytes(message_, view_object(BareEntry{session.id, sizeof entry.fields + entry.tail.size()}));
+  append_bytes(message_, view_object(entry.fields));
+  append_bytes(message_, entry.tail);
+  if (message_.size() + kMaxBareEntryBytes > kMaxChannelMessageBytes) {
+    flush_descriptors();
+  }
+}
+
+void EntryChannel::flush_descriptors() {
+  if (!message_.empty()) {
+    sender_->send_message(BareEntry::kType, message_);
+    message_.clear();
+  }
 }
 
 void EntryChannel::send_backfill(const std::shared_ptr<Session>& session, std::span<const IndexRange> ranges) {
@@ -86,7 +118,7 @@ void EntryChannel::run_transfers(absl::FunctionRef<bool(uint64_t)> may_start) {
     }
     Transfer& transfer = transfers_[requested_count_];
     if (transfer.entry && !transfer.is_obsolete() && transfer.requested_bytes == 0 &&
-        !may_start(get_reservation_charge(transfer.entry->fields.payload_bytes))) {
+        !may_start(get_reservation_charge(transfer.can_send_payload() ? transfer.entry->fields.payload_bytes : 0))) {
       break;
     }
     if (transfer.needs_read()) {
@@ -110,7 +142,7 @@ bool EntryChannel::plan_transfer() {
     if (EntryPointer entry = copy.find_next_entry(range.first_index - 1);
         entry && entry->fields.index < range.end_index) {
       range.first_index = entry->fields.index + 1;
-      transfers_.push_back({session, std::move(entry)});
+      transfers_.push_back({session, std::move(entry), 0, session->scope == PayloadScope::kAll});
       return true;
     }
   }
@@ -120,6 +152,7 @@ bool EntryChannel::plan_transfer() {
 }
 
 void EntryChannel::on_writable() {
+  has_progressed_ = true;
   context_.has_follower_unblocked |= !is_backfill_;
   context_.on_progress();
 }
@@ -171,7 +204,7 @@ void EntryChannel::send_completed_reads() {
       return;
     }
     const Read& read = reads_.front();
-    if (!transfer.is_obsolete()) {
+    if (transfer.can_send_payload()) {
       if (transfer.writer == 0) {
         transfer.writer = open_writer(transfer.entry->fields.payload_bytes, transfer.entry->fields.release_count > 0);
       }
@@ -187,22 +220,31 @@ void EntryChannel::send_completed_reads() {
 void EntryChannel::complete_transfer(const Transfer& transfer) {
   Session& session = *transfer.session;
   session.queued_count -= is_backfill_ ? 0 : 1;
-  if (transfer.is_obsolete()) {
-    if (transfer.writer != 0) {
-      abandon_writer(transfer.writer);
-    }
-    if (session.is_restore && !session.has_ended && transfer.entry->is_live) {
-      send_finish(session, *transfer.entry, open_writer(0, false), true);
-    } else if (transfer.entry && transfer.entry->is_live) {
-      // No later entry may be sent past a corrupt one of the tail, because acknowledgments are cumulative.
-      (is_backfill_ ? session.has_backfill_failed : session.has_ended) = true;
-    }
-  } else if (transfer.entry) {
+  if (transfer.can_send_payload()) {
     const bool may_use_reserve = transfer.entry->fields.release_count > 0;
-    send_finish(session, *transfer.entry, transfer.writer != 0 ? transfer.writer : open_writer(0, may_use_reserve));
-  } else if (!session.has_backfill_failed) {
-    const EntryIndex committed_index = context_.store.get_partition(session.partition).header.committed_index;
-    sender_->send(BackfillEnd{{session.partition, session.id, committed_index}});
+    return send_finish(session, *transfer.entry,
+                       transfer.writer != 0 ? transfer.writer : open_writer(0, may_use_reserve));
+  }
+  if (transfer.writer != 0) {
+    abandon_writer(transfer.writer);
+  }
+  if (session.has_ended || (is_backfill_ && transfer.is_obsolete())) {
+    return;
+  }
+  if (!transfer.entry) {
+    if (!session.has_backfill_failed) {
+      const EntryIndex committed_index = context_.store.get_partition(session.partition).header.committed_index;
+      sender_->send(BackfillEnd{{session.partition, session.id, committed_index}});
+    }
+  } else if (!transfer.has_payload || !transfer.entry->is_live || !transfer.entry->is_corrupt) {
+    message_.clear();
+    append_descriptor(session, *transfer.entry);
+    flush_descriptors();
+  } else if (session.is_offer) {
+    send_finish(session, *transfer.entry, open_writer(0, false), true);
+  } else {
+    // No later entry may be sent past a corrupt one of the tail, because acknowledgments are cumulative.
+    (is_backfill_ ? session.has_backfill_failed : session.has_ended) = true;
   }
 }
 

@@ -18,8 +18,11 @@ struct Session {
   PartitionId partition = 0;
   EntryIndex manifest_committed_index = 0;
   EntryIndex manifest_last_index = 0;
-  /// The other side restores its copy, and gets the descriptors of corrupt entries too.
-  bool is_restore = false;
+  PayloadScope scope = PayloadScope::kAll;
+  /// The other side gets the descriptors of corrupt entries too.
+  bool is_offer = false;
+  /// The manifest's entries are not all listed yet. Nothing commits meanwhile, so none of them is released.
+  bool is_listing = true;
   /// The follower has answered the manifest.
   bool is_streaming = false;
   /// Queued transfers of an ended session are skipped.
@@ -32,11 +35,18 @@ struct Session {
   /// Transfers on the live channel. Later entries queue behind them, to keep the index order.
   size_t queued_count = 0;
   bool is_commit_queued = false;
+  /// The entries above the manifest's committed index that the channel has not got: all until the manifest is answered,
+  /// and then a standby's next batch. The follower needs the releases of those that are released meanwhile, too.
+  std::deque<EntryPointer> unsent_entries;
+  bool is_batch_queued = false;
+  /// The last index in PrimaryUpdate::redundant_payloads. A standby has no payload above the manifest's last index.
+  EntryIndex redundant_index = 0;
 };
 
 /// Ends `session`, if it is not null, and forgets it.
 inline void end_session(std::shared_ptr<Session>& session) {
   if (session) {
+    session->unsent_entries.clear();
     std::exchange(session, nullptr)->has_ended = true;
   }
 }
@@ -67,6 +77,8 @@ class EntryChannel final : private SenderHandler {
   /// Queued entries go first. New ones would otherwise take all room of a saturated link, and the partitions of the
   /// queued ones would commit nothing.
   bool is_writable() { return !is_transfer_awaiting_room_ && sender_->get_writable_bytes() > 0; }
+  /// Whether the follower has made room on the channel since the last call.
+  bool take_progress() { return std::exchange(has_progressed_, false); }
   /// The total charge of the SelectWriter messages sent.
   uint64_t get_sent_charge_bytes() const { return sent_charge_bytes_; }
 
@@ -79,6 +91,9 @@ class EntryChannel final : private SenderHandler {
   /// Like send_entry, for an entry whose payload is at hand.
   void send_whole_entry(const std::shared_ptr<Session>& session, const EntryPointer& entry, const Slice& payload,
                         bool may_use_reserve);
+  /// Sends the descriptors of the unsent entries of `sessions`, as far as there is room, and removes the sessions that
+  /// have no more.
+  void send_descriptors(std::vector<std::shared_ptr<Session>>& sessions);
   /// Sends the live entries in `ranges`, and then BackfillEnd. Each is looked up only when the channel can take it.
   void send_backfill(const std::shared_ptr<Session>& session, std::span<const IndexRange> ranges);
 
@@ -91,12 +106,16 @@ class EntryChannel final : private SenderHandler {
     /// Null for the end of a backfill.
     EntryPointer entry;
     WriterId writer = 0;
+    bool has_payload = true;
     /// The payload bytes that were sent or are being read.
     uint32_t requested_bytes = 0;
     size_t pending_read_count = 0;
 
-    bool is_obsolete() const { return session->has_ended || (entry && (!entry->is_live || entry->is_corrupt)); }
-    bool needs_read() const { return entry && !is_obsolete() && requested_bytes < entry->fields.payload_bytes; }
+    bool is_obsolete() const { return session->has_ended || (entry && !entry->is_live); }
+    bool can_send_payload() const {
+      return entry && has_payload && !is_obsolete() && !entry->is_absent && !entry->is_corrupt;
+    }
+    bool needs_read() const { return can_send_payload() && requested_bytes < entry->fields.payload_bytes; }
   };
 
   struct Backfill {
@@ -119,6 +138,9 @@ class EntryChannel final : private SenderHandler {
   /// Returns `header` and the descriptor of `entry`, in `message_`.
   ByteView encode_entry(ByteView header, const Entry& entry);
   void send_finish(const Session& session, const Entry& entry, WriterId writer, bool is_corrupt = false);
+  /// Adds a BareEntry to `message_`, and sends that if it may have no room for another.
+  void append_descriptor(const Session& session, const Entry& entry);
+  void flush_descriptors();
   /// Adds the next transfer of the oldest backfill. Returns false if there is no backfill.
   bool plan_transfer();
   void start_read(Transfer& transfer);
@@ -136,6 +158,7 @@ class EntryChannel final : private SenderHandler {
   /// The leading transfers that need no further read.
   size_t requested_count_ = 0;
   bool is_transfer_awaiting_room_ = false;
+  bool has_progressed_ = false;
   /// In the order of the transfers.
   std::deque<Read> reads_;
   /// The bytes of reads_.

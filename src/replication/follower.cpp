@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "replication/copy_history.h"
 
 namespace eagerpipe::replication {
@@ -22,17 +23,33 @@ Follower::Follower(const ShardContext& context, LogStore& store, StepQueue& step
       partitions_((context.map.get().*table).size()),
       prover_(context, store, table) {}
 
-void Follower::apply_assignment(PartitionId partition, const PartitionInfo* assignment) {
-  const uint32_t epoch = assignment != nullptr ? assignment->epoch : 0;
-  if (partitions_[partition].epoch != epoch) {
-    partitions_[partition] = {.epoch = epoch};
+void Follower::stop_following(PartitionId partition, bool notifies_primary) {
+  if (notifies_primary && partitions_[partition].link != nullptr) {
+    reject_session(partition, 0);
+  }
+  partitions_[partition] = {};
+  adoptions_.erase(partition);
+}
+
+void Follower::adopt_copy(PartitionId partition, uint32_t term, ShardId source, std::function<void()> on_adopted) {
+  EAGERPIPE_CHECK(partitions_[partition].link == nullptr);
+  adoptions_[partition] = {term, source, std::move(on_adopted)};
+}
+
+void Follower::retry_waiting_manifests() {
+  for (auto& [key, waiting] : std::exchange(waiting_manifests_, {})) {
+    on_manifest(*waiting.link, std::move(waiting.manifest));
   }
 }
 
-void Follower::retry_early_manifests() {
-  for (auto& [key, early] : std::exchange(early_manifests_, {})) {
-    on_manifest(*early.link, std::move(early.manifest));
+absl::flat_hash_set<ShardId> Follower::list_heard_shards() {
+  absl::flat_hash_set<ShardId> shards;
+  for (PrimaryLink& link : links_) {
+    if (link.check_liveness()) {
+      shards.insert(link.get_primary().primary);
+    }
   }
+  return shards;
 }
 
 void Follower::handle_disk_progress() {
@@ -95,76 +112,153 @@ void Follower::verify_hello(const Hello& hello) const {
 }
 
 void Follower::on_manifest(PrimaryLink& link, Manifest manifest) {
-  const PartitionInfo& assignment = get_assignment(manifest.partition);
-  const Partition& state = partitions_[manifest.partition];
-  if (manifest.epoch == restorer_.get_epoch(manifest.partition)) {
-    restorer_.add_offer(link, std::move(manifest));
-  } else if (manifest.epoch > assignment.epoch || (manifest.epoch == assignment.epoch && state.epoch == 0)) {
-    EarlyManifest& early = early_manifests_[{manifest.partition, link.get_primary().primary}];
-    if (std::tie(manifest.epoch, manifest.session) > std::tie(early.manifest.epoch, early.manifest.session)) {
-      early = {&link, std::move(manifest)};
+  const PartitionId partition = manifest.partition;
+  const ShardId sender = link.get_primary().primary;
+  check_partition(partition);
+  if (manifest.term == restorer_.get_epoch(partition)) {
+    return restorer_.add_offer(link, std::move(manifest));
+  }
+  auto verdict = VoteHandler::Verdict::kAccept;
+  if (const auto adoption = adoptions_.find(partition);
+      adoption != adoptions_.end() && adoption->second.term == manifest.term && adoption->second.source == sender) {
+    // The merge that follows fetches the absent payloads.
+    manifest.scope = PayloadScope::kNone;
+  } else {
+    verdict = votes_->judge_primary(link, partition, manifest.term);
+  }
+  const Partition& state = partitions_[partition];
+  if (verdict == VoteHandler::Verdict::kWait) {
+    WaitingManifest& waiting = waiting_manifests_[{partition, sender}];
+    if (std::tie(manifest.term, manifest.session) > std::tie(waiting.manifest.term, waiting.manifest.session)) {
+      waiting = {&link, std::move(manifest)};
     }
-  } else if (manifest.epoch == state.epoch && manifest.session > state.session &&
-             assignment.holders[0].shard == link.get_primary().primary &&
-             assignment.holders[0].incarnation == link.get_primary().primary_incarnation) {
+  } else if (verdict == VoteHandler::Verdict::kAccept &&
+             std::tie(manifest.term, manifest.session) > std::tie(state.term, state.session)) {
     start_session(link, std::move(manifest));
   }
 }
 
+void Follower::on_prepare(PrimaryLink& link, const Prepare& prepare) {
+  check_partition(prepare.partition);
+  votes_->on_prepare(link, prepare);
+}
+
+bool Follower::is_promised_term(PartitionId partition, uint32_t term) const {
+  check_partition(partition);
+  return votes_->is_promised_term(partition, term);
+}
+
 void Follower::on_commit(PrimaryLink& link, const SessionIndex& position) {
+  if (Partition* state = find_session(link, position.partition, position.session)) {
+    state->committed_index = std::max(state->committed_index, position.index);
+    apply_commit(position.partition);
+  }
+}
+
+void Follower::apply_commit(PartitionId partition) {
+  Partition& state = partitions_[partition];
+  const PartitionCopy& copy = store_.get_partition(partition);
+  // A missing entry of the tail may be below the last index, and its releases would be skipped.
+  if (state.awaited_tail_index != 0) {
+    return;
+  }
+  store_.commit(partition, std::min(state.committed_index, copy.header.last_index), [&state](const Entry& entry) {
+    if (state.backfill) {
+      state.backfill->releases.add_releases(entry);
+    }
+  });
+  if (!state.backfill || !state.backfill->end_index || *state.backfill->end_index > copy.header.committed_index) {
+    return;
+  }
+  state.backfill.reset();
+  record_progress(partition);
+  // The primary has not sent these payloads, so their entries are released, by an entry that this copy has never had.
+  for (EntryPointer entry; state.scope == PayloadScope::kAll && (entry = copy.find_next_absent_entry(0)) != nullptr &&
+                           entry->fields.index <= state.manifest_committed_index;) {
+    store_.drop_entries(partition, entry->fields.index, entry->fields.index + 1);
+  }
+}
+
+void Follower::on_entry(PrimaryLink& link, const ReceivedEntry& received) {
+  const auto fields = read_object<EntryFields>(received.descriptor);
+  Partition* state = find_session(link, fields.partition, received.session);
+  if (state == nullptr) {
+    return restorer_.add_entry(link, received);
+  }
+  if (received.payload == ReceivedEntry::Payload::kRefused) {
+    return reject_session(fields.partition, fields.index);
+  }
+  store_entry(*state, fields, received);
+  if (fields.index <= state->manifest_committed_index) {
+    return;
+  }
+  if (fields.index == state->awaited_tail_index) {
+    state->awaited_tail_index = 0;
+    record_progress(fields.partition);
+  } else if (state->awaited_tail_index == 0 && state->scope != PayloadScope::kNone) {
+    acknowledge(fields.partition);
+  }
+  if (state->committed_index >= fields.index) {
+    apply_commit(fields.partition);
+  }
+}
+
+void Follower::store_entry(const Partition& state, const EntryFields& fields, const ReceivedEntry& received) {
+  const bool is_backfill = fields.index <= state.manifest_committed_index;
+  const EntryPointer own = store_.get_partition(fields.partition).find_entry(fields.index);
+  if ((is_backfill && !state.backfill) || (own && !own->is_absent)) {
+    throw FormatError("replicated entry " + std::to_string(fields.index) + " is not missing");
+  }
+  const bool has_payload = received.payload == ReceivedEntry::Payload::kWritten;
+  if (own) {
+    if (has_payload && !received.writer->supply_payload(own)) {
+      throw FormatError("the payload of replicated entry " + std::to_string(fields.index) + " is damaged");
+    }
+  } else if (is_backfill && state.backfill->releases.is_released(fields)) {
+    return;
+  } else if (has_payload) {
+    received.writer->close_payload().parse_descriptor(received.descriptor);
+    received.writer->finish();
+  } else {
+    store_.insert_absent_entry(received.descriptor);
+  }
+}
+
+void Follower::on_redundant_payloads(PrimaryLink& link, const SessionIndex& position) {
   const Partition* state = find_session(link, position.partition, position.session);
   if (state == nullptr) {
     return;
   }
-  const EntryIndex index = std::min(position.index, store_.get_partition(position.partition).header.last_index);
-  store_.commit(position.partition, index, [state](const Entry& entry) {
-    for (size_t i = 0; state->backfill_releases && i < entry.fields.release_count; ++i) {
-      const Release release = entry.get_release(i);
-      EntryIndex& end_index = (*state->backfill_releases)[release.key];
-      end_index = std::max(end_index, release.end_index);
+  const PartitionCopy& copy = store_.get_partition(position.partition);
+  const auto discard_payloads = [this, &copy, end_index = position.index,
+                                 index = EntryIndex{0}](int64_t& budget) mutable {
+    // An election takes an absent payload above the committed index as a sign that the entry never committed.
+    for (EntryPointer entry; (entry = copy.find_next_entry(index)) != nullptr &&
+                             entry->fields.index <= std::min(end_index, copy.header.committed_index);
+         index = entry->fields.index) {
+      if (!store_.is_writable()) {
+        return StepQueue::Result::kAwaitsDisk;
+      }
+      if (budget <= 0) {
+        return StepQueue::Result::kUnfinished;
+      }
+      budget -= StepQueue::kEntryChangeCost;
+      if (!entry->is_absent && !entry->is_corrupt && entry->fields.payload_bytes > 0) {
+        store_.discard_payload(entry);
+      }
     }
-  });
-}
-
-void Follower::on_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) {
-  const auto fields = read_object<EntryFields>(descriptor);
-  Partition* state = find_session(link, fields.partition, message.session);
-  if (state == nullptr) {
-    restorer_.add_entry(link, message, descriptor, writer);
-    return;
-  }
-  if (writer == nullptr || writer->is_corrupt()) {
-    reject_session(fields.partition, fields.index);
-    return;
-  }
-  const bool is_backfill = fields.index <= state->manifest_committed_index;
-  if (writer->get_payload_bytes() != fields.payload_bytes || (is_backfill && !state->backfill_releases) ||
-      store_.get_partition(fields.partition).find_entry(fields.index) != nullptr) {
-    throw FormatError("replicated entry " + std::to_string(fields.index) + " is not missing, or has the wrong size");
-  }
-  if (is_backfill) {
-    const auto release = state->backfill_releases->find(fields.key);
-    if (release != state->backfill_releases->end() && fields.index < release->second) {
-      return;
-    }
-  }
-  writer->close_payload().parse_descriptor(descriptor);
-  writer->finish();
-  if (fields.index == state->awaited_tail_index) {
-    state->awaited_tail_index = 0;
-    record_progress(fields.partition);
-  } else if (!is_backfill && state->awaited_tail_index == 0) {
-    acknowledge(fields.partition);
-  }
+    return StepQueue::Result::kDone;
+  };
+  add_session_step(position.partition, discard_payloads, StepQueue::Priority::kLow);
 }
 
 void Follower::on_backfill_end(PrimaryLink& link, const SessionIndex& position) {
-  if (Partition* state = find_session(link, position.partition, position.session)) {
-    on_commit(link, position);
-    state->backfill_releases.reset();
-    record_progress(position.partition);
-  } else {
+  Partition* state = find_session(link, position.partition, position.session);
+  if (state == nullptr) {
     restorer_.end_transfer(link, position);
+  } else if (state->backfill) {
+    state->backfill->end_index = position.index;
+    on_commit(link, position);
   }
 }
 
@@ -174,20 +268,20 @@ void Follower::on_link_lost(PrimaryLink& link) {
   }
   restorer_.remove_link(link);
   prover_.remove_link(link);
-  std::erase_if(early_manifests_, [&](const auto& early) { return early.second.link == &link; });
+  votes_->on_link_lost(link);
+  std::erase_if(waiting_manifests_, [&](const auto& waiting) { return waiting.second.link == &link; });
   links_.remove_if([&](const PrimaryLink& other) { return &other == &link; });
 }
 
-const PartitionInfo& Follower::get_assignment(PartitionId partition) const {
+void Follower::check_partition(PartitionId partition) const {
   if (partition >= partitions_.size()) {
     throw FormatError("a primary names the unknown partition " + std::to_string(partition));
   }
-  return (context_.map.get().*table_)[partition];
 }
 
 bool Follower::is_listed_complete(PartitionId partition) const {
-  return std::ranges::find(get_assignment(partition).holders, context_.id, &Holder::shard)->state ==
-         HolderState::kComplete;
+  const Holder* holder = get_assignment(partition).find_holder(context_.id);
+  return holder != nullptr && holder->state == HolderState::kComplete;
 }
 
 void Follower::start_session(PrimaryLink& link, Manifest manifest) {
@@ -196,19 +290,30 @@ void Follower::start_session(PrimaryLink& link, Manifest manifest) {
   const bool is_trusted = is_listed_complete(partition) && !copy.has_holes();
   Partition& state = partitions_[partition];
   if (is_ahead_of_holder(copy, get_assignment(partition), manifest.branches, manifest.last_index)) {
-    state = {.epoch = manifest.epoch, .session = manifest.session, .is_ahead_of_primary = true};
+    state = {.term = manifest.term, .session = manifest.session, .is_ahead_of_primary = true};
     return;
   }
-  state = {.epoch = manifest.epoch,
+  state = {.term = manifest.term,
            .session = manifest.session,
            .link = &link,
+           .scope = manifest.scope,
+           .copy_term = manifest.copy_epoch,
            .manifest_committed_index = manifest.committed_index,
            .manifest_last_index = manifest.last_index};
   state.comparison = std::make_unique<ManifestComparison>(copy, std::move(manifest), is_trusted);
-  steps_.add_step([this, partition, &state, epoch = state.epoch, session = state.session](int64_t& budget) {
-    const bool is_current = state.link != nullptr && state.epoch == epoch && state.session == session;
-    return is_current ? continue_session_start(partition, budget) : StepQueue::Result::kDone;
-  });
+  add_session_step(
+      partition, [this, partition](int64_t& budget) { return continue_session_start(partition, budget); },
+      StepQueue::Priority::kHigh);
+}
+
+void Follower::add_session_step(PartitionId partition, StepQueue::Step step, StepQueue::Priority priority) {
+  const Partition& state = partitions_[partition];
+  steps_.add_step(
+      [&state, step = std::move(step), term = state.term, session = state.session](int64_t& budget) {
+        const bool is_current = state.link != nullptr && state.term == term && state.session == session;
+        return is_current ? step(budget) : StepQueue::Result::kDone;
+      },
+      priority);
 }
 
 /// A crash may cut the log between any two records. The drops must precede the new committed index, which could
@@ -246,7 +351,7 @@ void Follower::answer_manifest(PartitionId partition) {
     state.awaited_tail_index = missing.back().end_index - 1;
   }
   if (!missing.empty() && missing.front().first_index <= state.manifest_committed_index) {
-    state.backfill_releases = std::make_unique<absl::flat_hash_map<uint64_t, EntryIndex>>();
+    state.backfill = std::make_unique<Backfill>();
   }
   state.link->send_missing_entries({partition, state.session, std::move(missing)});
   record_progress(partition);
@@ -270,18 +375,23 @@ void Follower::record_progress(PartitionId partition) {
   }
   CopyHeader header = store_.get_partition(partition).header;
   header.last_index = std::max(header.last_index, state.manifest_last_index);
-  header.epoch = state.epoch;
-  if (!state.backfill_releases) {
+  header.epoch = state.copy_term;
+  if (!state.backfill) {
     header.gap = {};
   }
   store_.set_header(partition, header);
-  acknowledge(partition);
+  if (const auto adoption = adoptions_.find(partition); adoption == adoptions_.end()) {
+    acknowledge(partition);
+  } else if (!state.backfill) {
+    adoption->second.on_adopted();
+  }
 }
 
 void Follower::acknowledge(PartitionId partition) {
   const Partition& state = partitions_[partition];
   const PartitionCopy& copy = store_.get_partition(partition);
-  state.link->acknowledge_when_durable({{partition, state.session, copy.header.last_index}, !copy.has_holes()});
+  const bool is_complete = state.scope == PayloadScope::kAll && !state.backfill && !copy.has_holes();
+  state.link->acknowledge_when_durable({{partition, state.session, copy.header.last_index}, is_complete});
 }
 
 }  // namespace eagerpipe::replication

@@ -9,6 +9,8 @@ namespace {
 
 /// A follower needs commits only to free space, so they are sent in batches.
 constexpr Duration kCommitInterval = 5ms;
+/// About one message of descriptors.
+constexpr size_t kDescriptorBatchCount = 16;
 /// A link closes at 16 MiB of queued control messages, so manifests keep 4 MiB in flight.
 constexpr uint64_t kMaxUnconfirmedRunCount = (4U << 20) / sizeof(EntryRun);
 
@@ -34,6 +36,18 @@ void FollowerLink::connect() {
   link_->send(Hello{context_.id, context_.incarnation, shard_, incarnation_});
   first_writer_ = transfers_.next_writer;
   live_channel_.emplace(transfers_, *link_, TrafficClass::kLive, false, [this] { close(); });
+}
+
+void FollowerLink::run_tick() {
+  connect();
+  if (is_open()) {
+    // What the network is still delivering, however slowly, the follower cannot have acknowledged.
+    const bool has_delivered = link_->take_acknowledged_bytes() > 0;
+    const bool is_delivering = (link_->take_partial_delivery() || has_delivered) && get_queue_delay() >= kTickInterval;
+    idle_tick_count_ = live_channel_->take_progress() || is_delivering ? 0 : idle_tick_count_ + 1;
+    overdue_tick_count_ = link_->get_path_delay() >= kTickInterval ? overdue_tick_count_ + 1 : 0;
+    send_update(true);
+  }
 }
 
 bool FollowerLink::has_space(uint64_t charge_bytes, SpaceLimit limit) const {
@@ -84,41 +98,58 @@ void FollowerLink::run_transfers() {
   }
 }
 
-std::shared_ptr<Session> FollowerLink::start_session(PartitionId partition, uint32_t epoch, SessionId id) {
-  const PartitionCopy& copy = transfers_.store.get_partition(partition);
-  const CopyHeader& header = copy.header;
-  auto session = std::make_shared<Session>(Session{id, partition, header.committed_index, header.last_index});
-  const Manifest fields{.partition = partition,
-                        .epoch = epoch,
-                        .session = id,
-                        .committed_index = header.committed_index,
-                        .last_index = header.last_index,
-                        .copy_epoch = header.epoch,
-                        .gap = header.gap,
-                        .is_erased = transfers_.store.get_loss_marker().is_set(),
-                        .branches = header.branches};
-  transfers_.steps.add_step([this, &copy, session, fields, next_index = EntryIndex{0}](int64_t& budget) mutable {
+std::shared_ptr<Session> FollowerLink::start_session(PartitionId partition, uint32_t term, SessionId id,
+                                                     PayloadScope scope) {
+  const CopyHeader& header = transfers_.store.get_partition(partition).header;
+  auto session = std::make_shared<Session>(Session{id, partition, header.committed_index, header.last_index, scope});
+  Manifest manifest{.partition = partition,
+                    .term = term,
+                    .session = id,
+                    .scope = scope,
+                    .committed_index = header.committed_index,
+                    .last_index = header.last_index,
+                    .copy_epoch = header.epoch,
+                    .gap = header.gap,
+                    .is_erased = transfers_.store.get_loss_marker().is_set(),
+                    .branches = header.branches};
+  transfers_.steps.add_step([this, session, manifest = std::move(manifest),
+                             sent_count = size_t{0}](int64_t& budget) mutable {
     // A session ends before its link is closed or destroyed.
-    if (session->has_ended) {
-      return StepQueue::Result::kDone;
-    }
-    if (sent_run_count_ - (space_ ? space_->received_run_count : 0) >= kMaxUnconfirmedRunCount) {
-      return StepQueue::Result::kAwaitsPeer;
-    }
-    Manifest& part = update_.manifests.emplace_back(fields);
-    const PartitionCopy::Entries& entries = copy.get_entries();
-    const auto end = entries.upper_bound(fields.last_index);
-    auto entry = entries.lower_bound(next_index);
-    for (; entry != end && budget > 0; ++entry, --budget) {
-      add_to_runs(part.runs, entry->first, entry->second->fields.epoch);
-      next_index = entry->first + 1;
-    }
-    sent_run_count_ += part.runs.size();
-    part.is_last_part = entry == end;
-    update_task_.schedule();
-    return part.is_last_part ? StepQueue::Result::kDone : StepQueue::Result::kUnfinished;
+    return session->has_ended ? StepQueue::Result::kDone : continue_manifest(*session, manifest, sent_count, budget);
   });
   return session;
+}
+
+StepQueue::Result FollowerLink::continue_manifest(Session& session, Manifest& manifest, size_t& sent_count,
+                                                  int64_t& budget) {
+  std::vector<EntryRun>& runs = manifest.runs;
+  if (session.is_listing) {
+    const PartitionCopy::Entries& entries = transfers_.store.get_partition(session.partition).get_entries();
+    const auto end = entries.upper_bound(manifest.last_index);
+    auto entry = entries.lower_bound(runs.empty() ? 0 : runs.back().get_end_index());
+    for (; entry != end && budget > 0; ++entry, --budget) {
+      add_to_runs(runs, entry->first, entry->second->fields.epoch, entry->second->is_absent);
+    }
+    if (entry != end) {
+      return StepQueue::Result::kUnfinished;
+    }
+    session.is_listing = false;
+    handler_.on_manifest_listed(session.partition);
+  }
+  if (sent_run_count_ - (space_ ? space_->received_run_count : 0) >= kMaxUnconfirmedRunCount) {
+    return StepQueue::Result::kAwaitsPeer;
+  }
+  const size_t count = std::min<size_t>(runs.size() - sent_count, StepQueue::kIterationBudget);
+  std::vector<EntryRun> all_runs = std::exchange(runs, {});
+  Manifest& part = update_.manifests.emplace_back(manifest);
+  runs = std::move(all_runs);
+  part.runs.assign(runs.data() + sent_count, runs.data() + sent_count + count);
+  sent_count += count;
+  sent_run_count_ += count;
+  budget -= static_cast<int64_t>(count);
+  part.is_last_part = sent_count == runs.size();
+  update_task_.schedule();
+  return part.is_last_part ? StepQueue::Result::kDone : StepQueue::Result::kUnfinished;
 }
 
 void FollowerLink::queue_commit(const std::shared_ptr<Session>& session) {
@@ -127,12 +158,35 @@ void FollowerLink::queue_commit(const std::shared_ptr<Session>& session) {
   }
 }
 
-void FollowerLink::send_epoch_check(const EpochCheck& check) {
-  update_.epoch_checks.push_back(check);
+void FollowerLink::queue_descriptors(const std::shared_ptr<Session>& session) {
+  if (!std::exchange(session->is_batch_queued, true)) {
+    batched_sessions_.push_back(session);
+  }
+  if (session->unsent_entries.size() >= kDescriptorBatchCount) {
+    update_task_.schedule();
+  }
+}
+
+void FollowerLink::send_term_check(const TermCheck& check) {
+  update_.term_checks.push_back(check);
   update_task_.schedule();
 }
 
-void FollowerLink::send_update() {
+void FollowerLink::send_prepare(const Prepare& prepare) {
+  update_.prepares.push_back(prepare);
+  update_task_.schedule();
+}
+
+void FollowerLink::send_redundant_payloads(const SessionIndex& position) {
+  update_.redundant_payloads.push_back(position);
+  update_task_.schedule();
+}
+
+void FollowerLink::send_update(bool is_heartbeat) {
+  if (!is_open()) {
+    return;
+  }
+  live_channel_->send_descriptors(batched_sessions_);
   prefetch_group(committed_sessions_, 2, [this](const std::shared_ptr<Session>& session, size_t depth) {
     if (depth == 0) {
       prefetch_object(session.get());
@@ -148,13 +202,17 @@ void FollowerLink::send_update() {
     }
   }
   committed_sessions_.clear();
-  if (!update_.manifests.empty() || !update_.commits.empty() || !update_.epoch_checks.empty() || update_.space_claim) {
+  const bool has_content = !update_.manifests.empty() || !update_.commits.empty() || !update_.term_checks.empty() ||
+                           !update_.prepares.empty() || !update_.redundant_payloads.empty() || update_.space_claim;
+  if (has_content || is_heartbeat) {
     send_in_parts(*link_, PrimaryUpdate::kType, encode_temporary(update_));
-    update_time_ = context_.loop.get_time();
+    update_time_ = has_content ? context_.loop.get_time() : update_time_;
   }
   update_.manifests.clear();
   update_.commits.clear();
-  update_.epoch_checks.clear();
+  update_.term_checks.clear();
+  update_.prepares.clear();
+  update_.redundant_payloads.clear();
   update_.space_claim.reset();
 }
 
@@ -170,8 +228,12 @@ void FollowerLink::on_message(MessageType type, ByteView body) {
       throw FormatError("unexpected message type " + std::to_string(type) + " from a follower");
     }
     const auto update = decode<FollowerUpdate>(*message);
-    space_ = update.space;
+    const bool was_ready = std::exchange(space_, update.space).has_value();
     sync_delay_ = update.sync_delay;
+    idle_tick_count_ = update.acknowledgments.empty() && update.missing.empty() ? idle_tick_count_ : 0;
+    if (!was_ready) {
+      handler_.on_link_ready(*this);
+    }
     handler_.on_update(*this, update);
   }
 }
@@ -185,6 +247,7 @@ void FollowerLink::close() {
   sent_run_count_ = 0;
   update_ = {};
   committed_sessions_.clear();
+  batched_sessions_.clear();
   handler_.on_link_lost(*this);
 }
 
@@ -200,8 +263,7 @@ std::shared_ptr<FollowerLink> FollowerLinkSet::get_link(const Holder& holder) {
 void FollowerLinkSet::run_tick() {
   std::erase_if(links_, [](const auto& link) { return link.second.use_count() == 1; });
   for (const auto& [id, link] : links_) {
-    link->connect();
-    link->send_update();
+    link->run_tick();
   }
 }
 

@@ -18,6 +18,10 @@ class FollowerLinkHandler {
  public:
   virtual ~FollowerLinkHandler() = default;
   virtual void on_update(const FollowerLink& link, const FollowerUpdate& update) = 0;
+  /// The follower has sent its first update on a new connection. That update follows.
+  virtual void on_link_ready(FollowerLink& /*link*/) {}
+  /// The manifest of a session lists all entries, so the copy may change again.
+  virtual void on_manifest_listed(PartitionId /*partition*/) {}
   /// Every session of the link has ended.
   virtual void on_link_lost(FollowerLink& link) = 0;
 };
@@ -33,6 +37,15 @@ class FollowerLink final : private LinkHandler {
 
   void connect();
   bool is_open() const { return link_ != nullptr; }
+  /// Whether the follower has answered on the current connection.
+  bool is_ready() const { return space_.has_value(); }
+  /// The ticks since the follower last answered a manifest, acknowledged an entry, made room for more or
+  /// received data that had been queued.
+  uint32_t get_idle_tick_count() const { return idle_tick_count_; }
+  /// The consecutive ticks at which a frame was overdue. An unfinished entry shows a silent follower only in this way.
+  uint32_t get_overdue_tick_count() const { return overdue_tick_count_; }
+  /// Reconnects, and sends the heartbeat with all that waits.
+  void run_tick();
   /// Whether `writer` was opened on the current connection.
   bool has_writer(WriterId writer) const { return is_open() && writer >= first_writer_; }
 
@@ -60,19 +73,27 @@ class FollowerLink final : private LinkHandler {
   EntryChannel& get_live_channel() { return *live_channel_; }
   EntryChannel& get_backfill_channel();
   void run_transfers();
-  /// Sends the manifest of this shard's copy, in steps. Until the answer, the copy may only gain later entries.
-  std::shared_ptr<Session> start_session(PartitionId partition, uint32_t epoch, SessionId id);
+  /// Sends the manifest of this shard's copy, in steps. While Session::is_listing, the copy may only gain later
+  /// entries.
+  std::shared_ptr<Session> start_session(PartitionId partition, uint32_t term, SessionId id, PayloadScope scope);
   /// The session's committed index is sent with the next send_update.
   void queue_commit(const std::shared_ptr<Session>& session);
-  void send_epoch_check(const EpochCheck& check);
-  void send_update();
-  /// Lets waiting commits share a write with the data of this iteration, so that they cost the follower no wake-up.
+  /// The descriptors of the session's unsent entries are sent with the next update, or now if they are many.
+  void queue_descriptors(const std::shared_ptr<Session>& session);
+  void send_term_check(const TermCheck& check);
+  void send_prepare(const Prepare& prepare);
+  void send_redundant_payloads(const SessionIndex& position);
+  /// Lets waiting commits and descriptors share a write with the data of this iteration, so that they cost the follower
+  /// no wake-up.
   void piggyback_commits();
 
  private:
   void on_message(MessageType type, ByteView body) override;
   void on_link_closed(const LinkError& /*error*/) override { close(); }
   void close();
+  void send_update(bool is_heartbeat = false);
+  /// Lists the copy's entries in `manifest`, and then sends it in parts as the follower confirms them.
+  StepQueue::Result continue_manifest(Session& session, Manifest& manifest, size_t& sent_count, int64_t& budget);
 
   const ShardContext context_;
   TransferContext& transfers_;
@@ -82,6 +103,8 @@ class FollowerLink final : private LinkHandler {
   const TrafficClass backfill_class_;
   TimePoint writable_time_;
   Duration sync_delay_{};
+  uint32_t idle_tick_count_ = 0;
+  uint32_t overdue_tick_count_ = 0;
   AcknowledgmentMeter acknowledgment_meter_;
 
   std::unique_ptr<Link> link_;
@@ -95,6 +118,7 @@ class FollowerLink final : private LinkHandler {
   uint64_t sent_run_count_ = 0;
   PrimaryUpdate update_;
   std::vector<std::shared_ptr<Session>> committed_sessions_;
+  std::vector<std::shared_ptr<Session>> batched_sessions_;
   TimePoint update_time_;
   Task update_task_;
 };
@@ -111,7 +135,7 @@ class FollowerLinkSet {
   const Links& get_links() const { return links_; }
   /// Opens the link if there is none.
   std::shared_ptr<FollowerLink> get_link(const Holder& holder);
-  /// Removes the links to which only this set refers, reconnects the others, and sends their waiting commits.
+  /// Removes the links to which only this set refers, and runs the tick of the others.
   void run_tick();
   void run_transfers();
 

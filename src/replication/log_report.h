@@ -20,7 +20,8 @@
 namespace eagerpipe {
 
 enum class CopyState : uint8_t {
-  /// A gapless prefix of the partition's history. A partition that never had an entry is usable too.
+  /// A gapless prefix of the partition's history, whose payloads may be absent. A partition that never had an entry is
+  /// usable too.
   kUsable,
   /// The log was wiped or damaged at start, and does not know the partition.
   kEmpty,
@@ -38,7 +39,7 @@ struct CopyPosition {
   /// The partition's epoch in the map that this shard had. The position cannot change unless the partition is active.
   uint32_t map_epoch = 0;
   CopyState state = CopyState::kEmpty;
-  /// The last epoch in which this copy was the primary's or had its whole tail.
+  /// The last term in which this copy was the primary's or had its whole tail.
   uint32_t epoch = 0;
   uint64_t last_index = 0;
   /// A lower bound of the committed index. A winner whose last_index is below another copy's bound has lost data.
@@ -54,25 +55,29 @@ struct CopyPosition {
   /// The partition is active, but its holders lack entries that this copy knows to be committed.
   bool contradicts_map = false;
   BranchPath branches;
+  /// The entries that have only their descriptor here, and whether a primary would need the payload of one.
+  uint64_t absent_entry_count = 0;
+  bool lacks_payloads = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, map_epoch, state, epoch, last_index, committed_index, gap, intact_entry_count,
-            corrupt_entry_count, merged_sources, used_bytes, prefix_bytes, contradicts_map, branches);
+            corrupt_entry_count, merged_sources, used_bytes, prefix_bytes, contradicts_map, branches,
+            absent_entry_count, lacks_payloads);
   }
 };
 
-/// A follower that has every committed entry in `epoch`, which the map does not yet show.
+/// A follower that has every entry with its payload in `term`, which the map does not yet show.
 struct SynchronizedFollower {
   PartitionId partition = 0;
-  uint32_t epoch = 0;
+  uint32_t term = 0;
   ShardId shard;
-  /// The primary has `epoch` on its disk too. It is false only if that disk fails.
+  /// The primary has `term` on its disk too. It is false only if that disk fails.
   bool is_primary_durable = true;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, epoch, shard, is_primary_durable);
+    archive(partition, term, shard, is_primary_durable);
   }
 };
 
@@ -89,26 +94,14 @@ struct FollowerDelay {
   }
 };
 
-/// A copy that the map lists as kComplete in `epoch`, but that failed a checksum. It is repaired when this shard is a
-/// kBackfilling follower in a new epoch.
-struct CorruptCopy {
+/// Names a partition in a report that holds only during the epoch of `term`.
+struct PartitionTerm {
   PartitionId partition = 0;
-  uint32_t epoch = 0;
+  uint32_t term = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, epoch);
-  }
-};
-
-/// The partition's last holder in `epoch` has no space for the next entry of its backfill.
-struct BlockedBackfill {
-  PartitionId partition = 0;
-  uint32_t epoch = 0;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(partition, epoch);
+    archive(partition, term);
   }
 };
 
@@ -144,7 +137,9 @@ struct LogReport {
   std::vector<SynchronizedFollower> synchronized_followers;
   /// For each link that is not idle.
   std::vector<FollowerDelay> follower_delays;
-  std::vector<CorruptCopy> corrupt_copies;
+  /// The copies that the map lists as kComplete, but that failed a checksum. One is repaired when this shard is a
+  /// kBackfilling follower in a new epoch.
+  std::vector<PartitionTerm> corrupt_copies;
   /// Why this shard's writes or reads fail or have stalled; empty if they work.
   std::string disk_error;
   /// Why the role cannot serve its partitions on this node, apart from the disk; usually empty.
@@ -160,17 +155,22 @@ struct LogReport {
   uint64_t capacity_bytes = 0;
   /// The partitions that have this shard as their primary, and a holder that is full.
   std::vector<PartitionSize> blocked_partitions;
-  std::vector<BlockedBackfill> blocked_backfills;
+  /// The partitions whose last full holder has no space for the next entry of its backfill.
+  std::vector<PartitionTerm> blocked_backfills;
   Overload overload = Overload::kNone;
   /// The ingress partitions in which a stream's results are late. A new primary of ingress or sink would discard the
   /// stages' work on them.
   std::vector<PartitionId> backlogged_partitions;
+  /// The partitions that this shard leads although it is not their first holder.
+  std::vector<PartitionTerm> won_elections;
+  /// The partitions whose first holder it is, and in which it finds no quorum or cannot complete its copy.
+  std::vector<PartitionTerm> blocked_elections;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(positions, synchronized_followers, follower_delays, corrupt_copies, disk_error, role_error, partition_loads,
             write_delay, last_write_duration, used_fraction, capacity_bytes, blocked_partitions, blocked_backfills,
-            overload, backlogged_partitions);
+            overload, backlogged_partitions, won_elections, blocked_elections);
   }
 };
 

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include <nlohmann/json.hpp>
+#include <spdlog/spdlog.h>
 
 #include "replication/copy_dropper.h"
 #include "replication/copy_history.h"
-#include "replication/follower.h"
-#include "replication/primary.h"
+#include "replication/election.h"
 #include "replication/probe.h"
-#include "replication/restore_source.h"
+#include "replication/release_set.h"
 #include "replication/write_delay_meter.h"
 
 namespace eagerpipe {
@@ -51,7 +51,7 @@ uint64_t count_prefix_bytes(const PartitionCopy& copy) {
   return prefix_bytes;
 }
 
-/// Gives each partition to the primary, follower or restore logic, as the map says.
+/// Gives each partition to its election or to the restore logic, as the map says.
 class MappedLogShard final : public LogShard {
  public:
   MappedLogShard(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes,
@@ -74,18 +74,19 @@ class MappedLogShard final : public LogShard {
     // The node has passed all checks of its directory by now, and a controller has listed it.
     store_.set_identity(identity_);
     store_.ensure_partition_count(get_assignments().size());
-    primary_.emplace(context, store_, steps_, get_assignments().size(),
+    primary_.emplace(context, store_, steps_, table,
                      routing.is_recovery_paced ? TrafficClass::kExcess : TrafficClass::kLive);
     restorer_.emplace(context, store_, steps_, table);
     restore_source_.emplace(context, store_, steps_);
     follower_.emplace(context, store_, steps_, *restorer_, table);
+    election_.emplace(context, store_, steps_, table, *primary_, *follower_, *restorer_, *restore_source_);
     dropper_.emplace(context, store_, steps_, table);
     store_.set_progress_handler([this] { handle_disk_progress(); });
     context.transport.register_service(Service::kReplication,
                                        [this](std::unique_ptr<Link> link) { follower_->accept_link(std::move(link)); });
     probe_responder_.emplace(context.transport);
     subscription_.emplace(context.map, [this] { apply_map(); });
-    tick_timer_.start_periodic(replication::Primary::kTickInterval);
+    tick_timer_.start_periodic(replication::kTickInterval);
     apply_map();
   }
 
@@ -116,6 +117,7 @@ class MappedLogShard final : public LogShard {
       add_copy_to_report(static_cast<PartitionId>(i), report);
     }
     primary_->add_to_report(report);
+    election_->add_to_report(report);
     report.write_delay = write_meter_.get_delay();
     report.last_write_duration = write_meter_.get_last_duration();
     report.capacity_bytes = get_capacity_bytes();
@@ -134,15 +136,19 @@ class MappedLogShard final : public LogShard {
     size_t copy_count = 0;
     size_t incomplete_count = 0;
     size_t entry_count = 0;
+    size_t absent_count = 0;
     for (size_t partition = 0; partition < get_assignments().size(); ++partition) {
       const PartitionCopy& copy = store_.get_partition(partition);
       if (primary_->is_acquired(partition)) {
         ++acquired_count;
         stalled_count += primary_->is_follower_stalled(partition, kLoadControl.holder_stall_delay) ? 1 : 0;
+      } else if (get_assignments()[partition].get_primary() == context_->id) {
+        ++stalled_count;
       }
       copy_count += copy.header != CopyHeader{} ? 1 : 0;
       incomplete_count += copy.has_holes() ? 1 : 0;
       entry_count += copy.get_entry_count();
+      absent_count += copy.get_absent_count();
     }
     const SegmentLog& segments = store_.get_segments();
     return {{"limit_bytes", store_.get_limit_bytes()},
@@ -155,6 +161,9 @@ class MappedLogShard final : public LogShard {
             {"sync_count", segments.get_sync_count()},
             {"segment_count", segments.get_segment_count()},
             {"entry_count", entry_count},
+            {"absent_payload_count", absent_count},
+            {"takeover_count", election_->get_takeover_count()},
+            {"substitution_count", primary_->get_substitution_count()},
             {"partition_count", copy_count},
             {"primary_partition_count", acquired_count},
             {"stalled_partition_count", stalled_count},
@@ -163,7 +172,7 @@ class MappedLogShard final : public LogShard {
   }
 
   void set_handler(LogHandler& handler) override { primary_->set_handler(handler); }
-  uint32_t get_epoch(PartitionId partition) const override { return primary_->get_epoch(partition); }
+  uint32_t get_epoch(PartitionId partition) const override { return primary_->get_term(partition); }
   EntryIndex get_next_index(PartitionId partition) const override {
     return store_.get_partition(partition).header.last_index + 1;
   }
@@ -256,12 +265,6 @@ class MappedLogShard final : public LogShard {
 
   const std::vector<PartitionInfo>& get_assignments() const { return context_->map.get().*table_; }
 
-  /// Null unless the map lists this shard, under any incarnation.
-  const Holder* find_own_holder(const PartitionInfo& assignment) const {
-    const auto holder = std::ranges::find(assignment.holders, context_->id, &Holder::shard);
-    return holder == assignment.holders.end() ? nullptr : &*holder;
-  }
-
   /// The marker is needed while the map lists an earlier process of this shard, and takes its copy for intact.
   void update_loss_marker() {
     if (!store_.get_loss_marker().is_set()) {
@@ -272,7 +275,7 @@ class MappedLogShard final : public LogShard {
     };
     for (size_t partition = 0; partition < get_assignments().size(); ++partition) {
       const PartitionInfo& assignment = get_assignments()[partition];
-      if (std::ranges::any_of(assignment.holders, is_earlier_process) ||
+      if (std::ranges::any_of(assignment.list_holders(), is_earlier_process) ||
           std::ranges::any_of(assignment.retired_holders, [&](const RetiredHolder& retired) {
             return is_earlier_process(retired) && !retired.is_erased;
           })) {
@@ -299,7 +302,9 @@ class MappedLogShard final : public LogShard {
   StepQueue::Result apply_assignments(int64_t& budget) {
     auto result = StepQueue::Result::kDone;
     for (size_t partition = 0; partition < get_assignments().size(); ++partition) {
-      if (primary_->is_acquired(partition) && get_assignments()[partition].get_primary() != context_->id) {
+      const PartitionInfo& assignment = get_assignments()[partition];
+      if (primary_->is_acquired(partition) && assignment.get_primary() != context_->id &&
+          !is_term_of_epoch(primary_->get_term(partition), assignment.epoch)) {
         if (budget <= 0) {
           result = StepQueue::Result::kUnfinished;
           continue;
@@ -308,25 +313,22 @@ class MappedLogShard final : public LogShard {
       }
       apply_assignment(partition);
     }
-    follower_->retry_early_manifests();
+    election_->retry_waiting_messages();
     return result;
   }
 
   void apply_assignment(PartitionId partition) {
     const PartitionInfo& assignment = get_assignments()[partition];
-    const Holder* holder = find_own_holder(assignment);
+    const Holder* holder = assignment.find_holder(context_->id);
     const bool is_current = holder != nullptr && holder->incarnation == context_->incarnation;
     const bool is_first = is_current && holder == assignment.holders.data();
     dropper_->apply_assignment(partition);
     const bool is_active = assignment.state == PartitionState::kActive && !dropper_->is_diverged(partition) &&
                            !replication::is_of_other_history(store_.get_partition(partition), assignment);
-    // A copy that has dropped a corrupt entry may be promoted before its report arrives. The report then demotes it.
-    const bool is_primary = is_active && is_first && store_.get_partition(partition).header.gap.is_empty();
     const bool is_replaced = context_->map.get().nodes[context_->id.node].incarnation != context_->incarnation;
     const bool is_source = !is_replaced && assignment.is_restoring && assignment.lists_copy(context_->id) &&
                            assignment.holders[0].shard != context_->id;
-    primary_->apply_assignment(partition, is_primary ? &assignment : nullptr);
-    follower_->apply_assignment(partition, is_active && is_current && !is_first ? &assignment : nullptr);
+    election_->apply_assignment(partition, is_active);
     restorer_->apply_assignment(partition, assignment.is_restoring && is_first ? &assignment : nullptr);
     restore_source_->apply_assignment(partition, is_source ? &assignment : nullptr);
   }
@@ -348,6 +350,8 @@ class MappedLogShard final : public LogShard {
   void run_tick() {
     primary_->run_tick();
     follower_->run_tick();
+    election_->run_tick();
+    log_failovers();
     restorer_->run_tick();
     restore_source_->run_tick();
     dropper_->run_tick();
@@ -358,8 +362,23 @@ class MappedLogShard final : public LogShard {
       }
     }
     steps_.retry_blocked_steps();
-    store_.get_reader().sample_progress(replication::Primary::kTickInterval);
-    write_meter_.sample(store_.get_segments(), replication::Primary::kTickInterval);
+    store_.get_reader().sample_progress(replication::kTickInterval);
+    write_meter_.sample(store_.get_segments(), replication::kTickInterval);
+  }
+
+  /// One line per tick, because a failure concerns hundreds of partitions.
+  void log_failovers() {
+    const uint64_t takeover_count = election_->get_takeover_count();
+    if (const uint64_t count = takeover_count - std::exchange(logged_takeover_count_, takeover_count); count > 0) {
+      spdlog::info("shard {} is elected as the primary of {} partitions whose primary is silent", context_->id.index,
+                   count);
+    }
+    const uint64_t substitution_count = primary_->get_substitution_count();
+    if (const uint64_t count = substitution_count - std::exchange(logged_substitution_count_, substitution_count);
+        count > 0) {
+      spdlog::info("shard {} sends the payloads of {} partitions to standbys, because their backups stall",
+                   context_->id.index, count);
+    }
   }
 
   /// Whether the holders of an active partition lack entries that this copy knows to be committed.
@@ -392,15 +411,18 @@ class MappedLogShard final : public LogShard {
     }
     // A later epoch shows that the map was restored too, so the holders lack nothing that it has promised.
     return dropper_->are_holders_empty(partition) &&
-           store_.get_partition(partition).header.epoch <= get_assignments()[partition].epoch;
+           store_.get_partition(partition).header.epoch < get_next_epoch(get_assignments()[partition].epoch);
   }
 
   void add_copy_to_report(PartitionId partition, LogReport& report) const {
     const PartitionInfo& assignment = get_assignments()[partition];
-    const Holder* holder = find_own_holder(assignment);
+    const Holder* holder = assignment.find_holder(context_->id);
     const PartitionCopy& copy = store_.get_partition(partition);
     const bool is_active = assignment.state == PartitionState::kActive;
-    if (is_active && holder != nullptr && copy.has_holes() && holder->state == HolderState::kComplete &&
+    // A backup that has stalled for a while has a gap until its session has filled it.
+    const bool is_damaged =
+        !copy.get_corrupt_indexes().empty() || (copy.has_holes() && !follower_->has_session(partition));
+    if (is_active && holder != nullptr && is_damaged && holder->state == HolderState::kComplete &&
         holder->incarnation == context_->incarnation) {
       report.corrupt_copies.push_back({partition, assignment.epoch});
     }
@@ -409,15 +431,16 @@ class MappedLogShard final : public LogShard {
         copy.end_position <= store_.get_segments().get_durable_position() || !report.disk_error.empty();
     if (is_active ? contradicts_map(partition)
                   : (assignment.lists_copy(context_->id) || copy.get_entry_count() > 0) &&
-                        !primary_->is_acquired(partition) && is_settled) {
+                        !primary_->is_leading(partition) && is_settled) {
       const CopyHeader& header = copy.header;
       const bool was_log_lost = store_.get_loss_marker().is_set();
       const size_t corrupt_count = copy.get_corrupt_indexes().size();
       report.positions.push_back({partition, assignment.epoch, get_copy_state(copy, was_log_lost), header.epoch,
                                   header.last_index, header.committed_index, header.gap,
-                                  copy.get_entry_count() - corrupt_count, corrupt_count,
+                                  copy.get_entry_count() - corrupt_count - copy.get_absent_count(), corrupt_count,
                                   restorer_->list_merged_sources(partition), copy.used_bytes, count_prefix_bytes(copy),
-                                  is_active, header.branches});
+                                  is_active, header.branches, copy.get_absent_count(),
+                                  replication::find_needed_absent_entry(copy) != nullptr});
     }
   }
 
@@ -427,6 +450,8 @@ class MappedLogShard final : public LogShard {
   StepQueue steps_;
   replication::WriteDelayMeter write_meter_;
   bool is_map_step_queued_ = false;
+  uint64_t logged_takeover_count_ = 0;
+  uint64_t logged_substitution_count_ = 0;
   // These are set by `start`.
   std::optional<ShardContext> context_;
   PartitionTable table_ = nullptr;
@@ -434,6 +459,7 @@ class MappedLogShard final : public LogShard {
   std::optional<replication::Restorer> restorer_;
   std::optional<replication::RestoreSource> restore_source_;
   std::optional<replication::Follower> follower_;
+  std::optional<replication::Election> election_;
   std::optional<replication::CopyDropper> dropper_;
   std::optional<replication::ProbeResponder> probe_responder_;
   std::optional<MapView::Subscription> subscription_;

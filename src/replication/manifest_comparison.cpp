@@ -11,7 +11,7 @@ bool ManifestScan::visit_entries(const Manifest& manifest, int64_t& budget, Visi
       if (budget-- <= 0) {
         return false;
       }
-      const bool is_missing = visitor(next_index_, run.epoch);
+      const bool is_missing = visitor(next_index_, run);
       if (is_missing && is_range_open_) {
         ranges_.back().end_index = next_index_ + 1;
       } else if (is_missing) {
@@ -27,12 +27,16 @@ ManifestComparison::ManifestComparison(const PartitionCopy& copy, Manifest manif
     : copy_(copy),
       manifest_(std::move(manifest)),
       fork_index_(find_abandoned_fork(copy.header, manifest_.branches)),
-      trusted_index_(is_trusted && !fork_index_ ? std::min(copy.header.committed_index, manifest_.last_index) : 0) {}
+      trusted_index_(is_trusted && !fork_index_ ? std::min(copy.header.committed_index, manifest_.last_index) : 0),
+      first_payload_index_(manifest_.scope == PayloadScope::kAll    ? 0
+                           : manifest_.scope == PayloadScope::kNone ? UINT64_MAX
+                                                                    : manifest_.committed_index + 1) {}
 
 bool ManifestComparison::compare_entries(int64_t& budget) {
   const PartitionCopy::Entries& entries = copy_.get_entries();
   auto first_unkept = entries.upper_bound(kept_index_);
-  const bool has_ended = scan_.visit_entries(manifest_, budget, [&](EntryIndex index, uint32_t epoch) {
+  const bool has_ended = scan_.visit_entries(manifest_, budget, [&](EntryIndex index, const EntryRun& run) {
+    const uint32_t epoch = run.epoch;
     const auto own = first_unkept == entries.end() || first_unkept->first == index ? first_unkept : entries.find(index);
     const bool has_entry =
         own != entries.end() && own->second->fields.epoch == epoch && index <= fork_index_.value_or(index);
@@ -43,7 +47,7 @@ bool ManifestComparison::compare_entries(int64_t& budget) {
       kept_index_ = index;
       first_unkept = std::next(own);
       gap_ = missing_span_;
-      return false;
+      return own->second->is_absent && !run.is_absent && index >= first_payload_index_;
     }
     if (index > trusted_index_) {
       missing_span_ = missing_span_.unite({index, index, epoch});

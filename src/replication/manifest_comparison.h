@@ -14,7 +14,7 @@ namespace eagerpipe::replication {
 class ManifestScan {
  public:
   /// Returns whether to ask for the entry.
-  using Visitor = absl::FunctionRef<bool(EntryIndex index, uint32_t epoch)>;
+  using Visitor = absl::FunctionRef<bool(EntryIndex index, const EntryRun& run)>;
 
   /// Continues until `budget` is used up. Returns whether every entry has been visited.
   bool visit_entries(const Manifest& manifest, int64_t& budget, Visitor visitor);
@@ -39,6 +39,7 @@ class ManifestComparison {
 
   /// They cover each entry that is not in the manifest or is corrupt, and no other live entry.
   std::vector<IndexRange>& get_dropped_ranges() { return dropped_ranges_; }
+  /// They also cover the absent payloads of the manifest's scope.
   std::vector<IndexRange> take_missing_ranges() { return scan_.take_ranges(); }
   /// The copy's header once the ranges are dropped. Its epoch is still the old one, or 0 if that is abandoned.
   CopyHeader get_header() const;
@@ -49,6 +50,8 @@ class ManifestComparison {
   /// Set if the copy is of an abandoned branch, whose later entries can have the manifest's indexes and epochs.
   const std::optional<EntryIndex> fork_index_;
   const EntryIndex trusted_index_;
+  /// The copy needs the payloads of the entries from here on.
+  const EntryIndex first_payload_index_;
   ManifestScan scan_;
   std::vector<IndexRange> dropped_ranges_;
   /// The last entry that both have.

@@ -9,11 +9,12 @@ constexpr MessageType kLeadingPartType = 8;
 
 }  // namespace
 
-void add_to_runs(std::vector<EntryRun>& runs, EntryIndex index, uint32_t epoch) {
-  if (!runs.empty() && runs.back().get_end_index() == index && runs.back().epoch == epoch) {
+void add_to_runs(std::vector<EntryRun>& runs, EntryIndex index, uint32_t epoch, bool is_absent) {
+  if (!runs.empty() && runs.back().get_end_index() == index && runs.back().epoch == epoch &&
+      runs.back().is_absent == is_absent) {
     ++runs.back().count;
   } else {
-    runs.push_back({index, 1, epoch});
+    runs.push_back({index, 1, epoch, is_absent});
   }
 }
 

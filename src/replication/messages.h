@@ -2,10 +2,10 @@
 // docs/replication.md.
 //
 // A session is one synchronization of one follower with one partition, and the entries that follow it. It ends with
-// the link, with the epoch, or when the follower rejects it. Messages of an ended session are ignored.
+// the link, with the term, or when the follower rejects it. Messages of an ended session are ignored.
 //
-// While a partition is restored, each other copy takes the primary's side of a session with holders[0]. That holder
-// drops nothing for such a manifest, and may ask for missing entries several times.
+// A copy that is offered to a candidate, or to the holder that restores its partition, takes the primary's side of a
+// session too. The other side may then ask for missing entries several times.
 #pragma once
 
 #include <cstdint>
@@ -18,6 +18,7 @@
 
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "replication/election_messages.h"
 #include "replication/space_claim.h"
 #include "storage/branch_path.h"
 #include "storage/entry_header.h"
@@ -25,6 +26,9 @@
 #include "transport/link.h"
 
 namespace eagerpipe::replication {
+
+/// The period of heartbeats, reconnections and all timeouts of the log.
+inline constexpr Duration kTickInterval = 100ms;
 
 /// Increases within a primary's process.
 using SessionId = uint64_t;
@@ -48,17 +52,19 @@ struct Hello {
   }
 };
 
-/// Consecutive live entries that were finished in one epoch.
+/// Consecutive live entries that were finished in one term.
 struct EntryRun {
   EntryIndex first_index = 0;
   uint32_t count = 0;
   uint32_t epoch = 0;
+  /// The sender has only their descriptors.
+  bool is_absent = false;
 
   EntryIndex get_end_index() const { return first_index + count; }
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(first_index, count, epoch);
+    archive(first_index, count, epoch, is_absent);
   }
 };
 
@@ -75,17 +81,29 @@ struct IndexRange {
   }
 };
 
+/// The payloads that a follower gets in a session. It always gets every descriptor. It also gets the payloads of the
+/// uncommitted entries that it lacks at the start, because it may have acknowledged and then lost them.
+enum class PayloadScope : uint8_t {
+  /// A standby. It acknowledges only the manifest.
+  kNone,
+  /// A standby that substitutes for a stalled backup: those of all entries that were not committed at the start.
+  kUncommitted,
+  kAll,
+};
+
 /// Starts a session. A large one is sent in parts, which differ only in `runs` and `is_last_part`.
 struct Manifest {
   PartitionId partition = 0;
-  uint32_t epoch = 0;
+  /// The term of the primary or the candidate, or the epoch of the restore.
+  uint32_t term = 0;
   SessionId session = 0;
+  PayloadScope scope = PayloadScope::kAll;
   EntryIndex committed_index = 0;
   EntryIndex last_index = 0;
   /// All live entries, in index order.
   std::vector<EntryRun> runs;
   bool is_last_part = true;
-  /// The rest of the sender's CopyHeader. Only a restore needs it.
+  /// The rest of the sender's CopyHeader. Only an offer needs it.
   uint32_t copy_epoch = 0;
   IndexGap gap;
   /// The sender has lost records of its log, so an earlier process of it may have acknowledged any entry.
@@ -94,8 +112,8 @@ struct Manifest {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, epoch, session, committed_index, last_index, runs, is_last_part, copy_epoch, gap, is_erased,
-            branches);
+    archive(partition, term, session, scope, committed_index, last_index, runs, is_last_part, copy_epoch, gap,
+            is_erased, branches);
   }
 };
 
@@ -110,32 +128,36 @@ struct SessionIndex {
   }
 };
 
-/// The follower returns it if `epoch` is the partition's epoch in its map. No later epoch can then have committed an
-/// entry, because it would need this follower or the sender (I6).
-struct EpochCheck {
+/// The follower returns it if `term` is the highest that it has promised. No later term can then have committed an
+/// entry, because its election would have needed this follower or the sender (I6).
+struct TermCheck {
   PartitionId partition = 0;
-  uint32_t epoch = 0;
+  uint32_t term = 0;
   /// Of the request, by the sender's monotonic clock.
   int64_t time_ns = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, epoch, time_ns);
+    archive(partition, term, time_ns);
   }
 };
 
+/// It is sent at each tick even if it is empty, because followers take silence for a failure.
 struct PrimaryUpdate {
   static constexpr uint8_t kType = 2;
 
   std::vector<Manifest> manifests;
   std::vector<SessionIndex> commits;
-  std::vector<EpochCheck> epoch_checks;
+  std::vector<TermCheck> term_checks;
+  std::vector<Prepare> prepares;
+  /// For standbys that are short of space: the primary and its backup have synced every payload up to these indexes.
+  std::vector<SessionIndex> redundant_payloads;
   /// Replaces the sender's claim.
   std::optional<SpaceClaim> space_claim;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(manifests, commits, epoch_checks, space_claim);
+    archive(manifests, commits, term_checks, prepares, redundant_payloads, space_claim);
   }
 };
 
@@ -197,8 +219,16 @@ struct FinishEntry {
 
   WriterId writer = 0;
   SessionId session = 0;
-  /// 1 if the sender of a restore has only the descriptor, so that the receiver learns what it lacks.
+  /// 1 if the payload of an offered entry is corrupt and not sent, so that the receiver learns what it lacks.
   uint64_t is_corrupt = 0;
+};
+
+/// An entry without its payload. Its descriptor follows, and then any number of further such entries.
+struct BareEntry {
+  static constexpr uint8_t kType = 11;
+
+  SessionId session = 0;
+  uint64_t descriptor_bytes = 0;
 };
 
 /// Stands for SelectWriter, data and FinishEntry. The descriptor and the payload follow in the same message.
@@ -248,10 +278,11 @@ struct MissingEntries {
   }
 };
 
-/// The entries above the manifest's committed index and up to `position.index` are durable.
+/// The term and the entries above the manifest's committed index and up to `position.index` are durable, with the
+/// payloads of the session's scope.
 struct Acknowledgment {
   SessionIndex position;
-  /// So are all earlier ones.
+  /// So are all earlier ones, with their payloads.
   bool is_complete = false;
 
   template <class Archive>
@@ -286,18 +317,20 @@ struct FollowerUpdate {
   std::vector<Acknowledgment> acknowledgments;
   /// Sessions that have ended because an entry did not fit.
   std::vector<SessionIndex> rejections;
-  std::vector<EpochCheck> confirmed_epochs;
+  std::vector<TermCheck> confirmed_terms;
+  std::vector<Promise> promises;
+  std::vector<Refusal> refusals;
   /// How long the oldest of the latest acknowledgments has waited for the follower's disk.
   Duration sync_delay{};
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(space, missing, acknowledgments, rejections, confirmed_epochs, sync_delay);
+    archive(space, missing, acknowledgments, rejections, confirmed_terms, promises, refusals, sync_delay);
   }
 };
 
-/// Appends `index` to the last run if it continues it.
-void add_to_runs(std::vector<EntryRun>& runs, EntryIndex index, uint32_t epoch);
+/// Appends the entry to the last run if it continues it.
+void add_to_runs(std::vector<EntryRun>& runs, EntryIndex index, uint32_t epoch, bool is_absent);
 /// Throws FormatError unless the runs of `part` are in order and start at or after `end_index`.
 void check_manifest(const Manifest& part, EntryIndex end_index);
 uint64_t get_charge(const SelectWriter& message);

@@ -3,35 +3,76 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "replication/release_set.h"
+#include "routing/epoch.h"
 
 namespace eagerpipe::replication {
 
-Primary::Primary(const ShardContext& context, LogStore& store, StepQueue& steps, size_t partition_count,
+Primary::Primary(const ShardContext& context, LogStore& store, StepQueue& steps, PartitionTable table,
                  TrafficClass backfill_class)
     : context_(context),
       store_(store),
+      table_(table),
       resume_task_(context.loop, [this] { resume_work(); }),
       transfers_{store, context.pool, steps, [this] { resume_task_.schedule(); }},
       links_(context, transfers_, *this, backfill_class),
-      partitions_(partition_count) {}
+      partitions_((context.map.get().*table).size()) {}
 
-void Primary::apply_assignment(PartitionId partition, const PartitionInfo* assignment) {
+void Primary::start_term(PartitionId partition, uint32_t term, ShardId silent_shard) {
+  const PartitionInfo& assignment = get_assignment(partition);
+  const PartitionCopy& copy = store_.get_partition(partition);
+  // The followers drop what the manifest lacks, so a gap here would remove their copies of its entries.
+  EAGERPIPE_CHECK(copy.header.gap.is_empty() && !find_needed_absent_entry(copy) && term > get_term(partition));
+  suspend_term(partition);
   Partition& state = partitions_[partition];
-  if (state.epoch != (assignment != nullptr ? assignment->epoch : 0)) {
-    std::ranges::for_each(state.replicas, end_session, &Replica::session);
-    state.replicas.clear();
-    if (assignment != nullptr) {
-      start_epoch(partition, *assignment);
-    } else if (const Partition previous = std::exchange(state, {}); previous.is_acquired) {
-      handler_->on_partition_lost(partition);
-    } else if (previous.is_loading) {
-      handler_->cancel_loading(partition);
+  state.term = term;
+  state.is_suspended = state.is_acquisition_queued = false;
+  state.durable_index.reset();
+  CopyHeader header = copy.header;
+  header.epoch = term;
+  if (find_branch(header.branches, assignment.branch_id) == nullptr) {
+    // An empty path stands for the root.
+    header.branches.resize(std::max<size_t>(header.branches.size(), 1));
+    header.branches.push_back({assignment.branch_id, term, header.last_index});
+  }
+  // Lost entries may have had any index of an earlier history or offset.
+  header.last_index = std::max(header.last_index, (assignment.history << kHistoryIndexShift) + assignment.index_offset);
+  store_.set_header(partition, header);
+  await_sync(partition);
+  const auto former_replicas = std::exchange(state.replicas, {});
+  for (const Holders* holders : {&assignment.holders, &assignment.standbys}) {
+    for (const Holder& holder : *holders) {
+      if (holder.shard != context_.id) {
+        Replica replica{.link = links_.get_link(holder), .is_standby = holders == &assignment.standbys};
+        const auto* former = std::ranges::find(former_replicas, replica.link, &Replica::link);
+        replica.is_stalled = holder.shard == silent_shard || (former != former_replicas.end() && former->is_stalled);
+        state.replicas.push_back(std::move(replica));
+      }
     }
   }
-  for (size_t i = 0; i < state.replicas.size(); ++i) {
-    state.replicas[i].needs_report =
-        assignment->holders[i + 1].state != HolderState::kComplete || assignment->min_copy_epoch == 0;
+  choose_followers(partition);
+}
+
+void Primary::suspend_term(PartitionId partition) {
+  partitions_[partition].is_suspended = true;
+  std::ranges::for_each(partitions_[partition].replicas, end_session, &Replica::session);
+}
+
+void Primary::stop_leading(PartitionId partition) {
+  if (!is_leading(partition)) {
+    return;
   }
+  suspend_term(partition);
+  if (const Partition previous = std::exchange(partitions_[partition], {}); previous.is_acquired) {
+    handler_->on_partition_lost(partition);
+  } else if (previous.is_loading) {
+    handler_->cancel_loading(partition);
+  }
+}
+
+bool Primary::is_follower(PartitionId partition, const FollowerLink& link) const {
+  return std::ranges::any_of(partitions_[partition].replicas,
+                             [&](const Replica& replica) { return replica.link.get() == &link; });
 }
 
 void Primary::handle_disk_progress() {
@@ -40,7 +81,7 @@ void Primary::handle_disk_progress() {
   while (!unsynced_indexes_.empty() && unsynced_indexes_.front().position <= durable_position) {
     const UnsyncedIndex synced = unsynced_indexes_.front();
     unsynced_indexes_.pop_front();
-    if (partitions_[synced.partition].epoch == synced.epoch) {
+    if (partitions_[synced.partition].term == synced.term) {
       partitions_[synced.partition].durable_index = synced.index;
       advance_commit(synced.partition);
     }
@@ -59,12 +100,19 @@ void Primary::run_tick() {
       if (replica.session && replica.session->has_backfill_failed && !store_.get_partition(partition).has_holes()) {
         end_session(replica.session);
       }
-      if (!replica.session) {
-        start_session(partition, replica);
-      }
     }
-    advance_proof(partition);
-    send_epoch_checks(partition);
+    if (is_leading(partition)) {
+      // A failed follower stays listed while nothing can replace it. If it is the only one, it cannot succeed this
+      // primary without a new epoch, so the leading controller answers for it.
+      if (const Partition& state = partitions_[partition];
+          state.replicas.size() == 1 && !state.is_suspended &&
+          is_term_of_epoch(state.term, get_assignment(partition).epoch) &&
+          !context_.map.get().nodes[state.replicas[0].link->get_shard().node].is_running()) {
+        advance_proof(partition, context_.map.get_confirmation_time());
+      }
+      send_term_checks(partition);
+      review_followers(partition);
+    }
   }
   measure_followers();
   resume_task_.schedule();
@@ -73,28 +121,22 @@ void Primary::run_tick() {
 TimePoint Primary::request_leadership_proof(PartitionId partition) {
   TimePoint& time = partitions_[partition].proof_request_time;
   time = std::max(context_.loop.get_time(), time + 1ns);
-  send_epoch_checks(partition);
+  send_term_checks(partition);
   return time;
 }
 
-void Primary::send_epoch_checks(PartitionId partition) {
+void Primary::send_term_checks(PartitionId partition) {
   const Partition& state = partitions_[partition];
   for (const Replica& replica : state.replicas) {
-    if (std::max(state.proof_time, replica.epoch_check_time) < state.proof_request_time && replica.link->is_open()) {
-      replica.link->send_epoch_check({partition, state.epoch, state.proof_request_time.time_since_epoch() / 1ns});
+    if (state.proof_time < state.proof_request_time && replica.link->is_open()) {
+      replica.link->send_term_check({partition, state.term, state.proof_request_time.time_since_epoch() / 1ns});
     }
   }
 }
 
-void Primary::advance_proof(PartitionId partition) {
+void Primary::advance_proof(PartitionId partition, TimePoint time) {
   Partition& state = partitions_[partition];
-  TimePoint time = state.proof_request_time;
-  for (auto replica = state.replicas.begin(); time > state.proof_time && replica != state.replicas.end(); ++replica) {
-    // A failed follower stays listed while nothing can replace it. The leading controller then answers for it.
-    const bool is_running = context_.map.get().nodes[replica->link->get_shard().node].is_running();
-    time = std::min(
-        time, std::max(replica->epoch_check_time, is_running ? TimePoint() : context_.map.get_confirmation_time()));
-  }
+  time = std::min(time, state.proof_request_time);
   if (time > state.proof_time) {
     state.proof_time = time;
     handler_->on_leadership_proved(partition, time);
@@ -140,17 +182,17 @@ void Primary::apply_acknowledgment(const Acknowledgment& acknowledgment) {
 }
 
 bool Primary::is_writable(PartitionId partition) {
-  const auto& replicas = partitions_[partition].replicas;
   if (!store_.is_writable()) {
     is_role_awaiting_disk_ = true;
     return false;
   }
-  return !replicas.empty() && std::ranges::all_of(replicas, &Replica::is_writable);
+  return !partitions_[partition].replicas.empty() &&
+         std::ranges::all_of(partitions_[partition].get_awaited_replicas(), &Replica::is_writable);
 }
 
 Duration Primary::get_replication_delay(PartitionId partition) const {
   Duration delay{};
-  for (const Replica& replica : partitions_[partition].replicas) {
+  for (const Replica& replica : partitions_[partition].get_awaited_replicas()) {
     delay = std::max(delay, replica.link->get_acknowledgment_meter().get_current_delay(context_.loop.get_time()));
   }
   return delay;
@@ -158,7 +200,7 @@ Duration Primary::get_replication_delay(PartitionId partition) const {
 
 Duration Primary::get_replication_queue_delay(PartitionId partition) const {
   Duration delay{};
-  for (const Replica& replica : partitions_[partition].replicas) {
+  for (const Replica& replica : partitions_[partition].get_awaited_replicas()) {
     const Duration total_delay = replica.link->get_acknowledgment_meter().get_current_delay(context_.loop.get_time());
     delay = std::max(delay, total_delay - replica.link->get_base_delay());
   }
@@ -166,8 +208,8 @@ Duration Primary::get_replication_queue_delay(PartitionId partition) const {
 }
 
 bool Primary::is_follower_stalled(PartitionId partition, Duration min_duration) const {
-  const auto& replicas = partitions_[partition].replicas;
-  return replicas.empty() || std::ranges::any_of(replicas, [&](const Replica& replica) {
+  return partitions_[partition].replicas.empty() ||
+         std::ranges::any_of(partitions_[partition].get_awaited_replicas(), [&](const Replica& replica) {
            return !replica.is_writable() && context_.loop.get_time() - replica.link->get_writable_time() > min_duration;
          });
 }
@@ -190,61 +232,65 @@ void Primary::on_update(const FollowerLink& link, const FollowerUpdate& update) 
       end_session(replica->session);
     }
   }
-  for (const auto& [partition, epoch, time_ns] : update.confirmed_epochs) {
-    for (Replica& replica : partitions_.at(partition).replicas) {
-      if (replica.link.get() == &link && epoch == get_epoch(partition)) {
-        replica.epoch_check_time = TimePoint(Duration(time_ns));
-        advance_proof(partition);
-      }
+  for (const auto& [partition, term, time_ns] : update.confirmed_terms) {
+    check_partition(partition);
+    if (term == get_term(partition) && is_follower(partition, link)) {
+      advance_proof(partition, TimePoint(Duration(time_ns)));
     }
+  }
+  for (const Promise& promise : update.promises) {
+    check_partition(promise.partition);
+    promise_handler_->on_promise(link, promise);
+  }
+  for (const Refusal& refusal : update.refusals) {
+    check_partition(refusal.partition);
+    promise_handler_->on_refusal(refusal);
   }
   resume_task_.schedule();
 }
 
-void Primary::on_link_lost(FollowerLink& link) {
-  for (Partition& state : partitions_) {
-    for (Replica& replica : state.replicas) {
-      if (replica.link.get() == &link) {
-        end_session(replica.session);
+void Primary::on_link_ready(FollowerLink& link) {
+  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+    for (Replica& replica : partitions_[partition].replicas) {
+      if (replica.link.get() == &link && !replica.session) {
+        start_session(partition, replica);
       }
     }
   }
 }
 
-void Primary::start_epoch(PartitionId partition, const PartitionInfo& assignment) {
-  Partition& state = partitions_[partition];
-  state.epoch = assignment.epoch;
-  state.durable_index.reset();
-  state.is_acquisition_queued = false;
-  CopyHeader header = store_.get_partition(partition).header;
-  // The followers drop what the manifest lacks, so a gap here would remove their copies of its entries.
-  EAGERPIPE_CHECK(header.gap.is_empty());
-  header.epoch = assignment.epoch;
-  if (find_branch(header.branches, assignment.branch_id) == nullptr) {
-    // An empty path stands for the root.
-    header.branches.resize(std::max<size_t>(header.branches.size(), 1));
-    header.branches.push_back({assignment.branch_id, assignment.epoch, header.last_index});
-  }
-  // Lost entries may have had any index of an earlier history or offset.
-  header.last_index = std::max(header.last_index, (assignment.history << kHistoryIndexShift) + assignment.index_offset);
-  store_.set_header(partition, header);
-  await_sync(partition);
-  for (const Holder& holder : std::span(assignment.holders).subspan(1)) {
-    start_session(partition, state.replicas.emplace_back(Replica{.link = links_.get_link(holder)}));
+void Primary::on_link_lost(FollowerLink& link) {
+  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+    for (Replica& replica : partitions_[partition].replicas) {
+      if (replica.link.get() == &link) {
+        end_session(replica.session);
+        replica.is_stalled = true;
+        replica.prompt_tick_count = 0;
+      }
+    }
   }
 }
 
 void Primary::start_session(PartitionId partition, Replica& replica) {
-  // Nothing commits while a replica has not answered, so no entry of the manifest is released meanwhile.
-  if (replica.link->is_open()) {
-    replica.session = replica.link->start_session(partition, get_epoch(partition), next_session_++);
+  if (!replica.link->is_ready() || partitions_[partition].is_suspended) {
+    return;
+  }
+  replica.session = replica.link->start_session(partition, get_term(partition), next_session_++, replica.get_scope());
+  const PartitionCopy& copy = store_.get_partition(partition);
+  for (EntryPointer entry = copy.find_next_entry(copy.header.committed_index); entry;
+       entry = copy.find_next_entry(entry->fields.index)) {
+    replica.session->unsent_entries.push_back(entry);
+  }
+}
+
+void Primary::check_partition(PartitionId partition) const {
+  if (partition >= partitions_.size()) {
+    throw FormatError("a follower names the unknown partition " + std::to_string(partition));
   }
 }
 
 Primary::Replica* Primary::find_replica(PartitionId partition, SessionId session) {
-  if (partition >= partitions_.size()) {
-    throw FormatError("a follower names the unknown partition " + std::to_string(partition));
-  }
+  check_partition(partition);
   for (Replica& replica : partitions_[partition].replicas) {
     if (replica.session && replica.session->id == session && !replica.session->has_ended) {
       return &replica;
@@ -254,36 +300,37 @@ Primary::Replica* Primary::find_replica(PartitionId partition, SessionId session
 }
 
 void Primary::send_missing_entries(Replica& replica, const MissingEntries& missing) {
-  const std::shared_ptr<Session>& session = replica.session;
-  const auto& entries = store_.get_partition(session->partition).get_entries();
+  const std::shared_ptr<Session> session = replica.session;
   const EntryIndex tail_index = session->manifest_committed_index + 1;
-  const auto send_tail = [&](EntryIndex first_index, EntryIndex end_index) {
-    for (auto entry = entries.lower_bound(first_index); entry != entries.end() && entry->first < end_index; ++entry) {
-      replica.link->get_live_channel().send_entry(session, entry->second, 0);
-    }
-  };
   std::vector<IndexRange> backfill_ranges;
   for (const auto& [first_index, end_index] : missing.ranges) {
     if (first_index < tail_index) {
       backfill_ranges.push_back({first_index, std::min(end_index, tail_index)});
     }
-    if (end_index > tail_index) {
-      send_tail(std::max(first_index, tail_index), end_index);
-    }
   }
   if (!backfill_ranges.empty()) {
     replica.link->get_backfill_channel().send_backfill(session, backfill_ranges);
   }
-  send_tail(session->manifest_last_index + 1, UINT64_MAX);
   session->is_streaming = true;
+  for (const EntryPointer& entry : std::exchange(session->unsent_entries, {})) {
+    const EntryIndex index = entry->fields.index;
+    if (index > session->manifest_last_index && session->scope == PayloadScope::kNone) {
+      session->unsent_entries.push_back(entry);
+      replica.link->queue_descriptors(session);
+    } else if (const auto range = std::ranges::upper_bound(missing.ranges, index, {}, &IndexRange::end_index);
+               index > session->manifest_last_index || (range != missing.ranges.end() && range->first_index <= index)) {
+      replica.link->get_live_channel().send_entry(session, entry, 0);
+    }
+  }
+  replica.link->queue_commit(session);
   transfers_.has_follower_unblocked = true;
 }
 
 void Primary::await_sync(PartitionId partition) {
   const PartitionCopy& copy = store_.get_partition(partition);
-  unsynced_indexes_.push_back({copy.end_position, partition, get_epoch(partition), copy.header.last_index});
+  unsynced_indexes_.push_back({copy.end_position, partition, get_term(partition), copy.header.last_index});
   for (const Replica& replica : partitions_[partition].replicas) {
-    if (replica.is_streaming()) {
+    if (replica.is_streaming() && replica.session->scope != PayloadScope::kNone) {
       replica.link->get_acknowledgment_meter().record_entry(replica.session, copy.header.last_index,
                                                             context_.loop.get_time());
     }
@@ -295,14 +342,21 @@ void Primary::advance_commit(PartitionId partition) {
   // A null optional is below every index.
   std::optional<EntryIndex> index = state.replicas.empty() ? std::nullopt : state.durable_index;
   for (const Replica& replica : state.replicas) {
-    index = std::min(index, replica.session ? replica.session->acknowledged_index : std::nullopt);
+    if (replica.session && replica.session->is_listing) {
+      return;
+    }
+    if (replica.is_awaited) {
+      index = std::min(index, replica.session ? replica.session->acknowledged_index : std::nullopt);
+    }
   }
   if (!index) {
     return;
   }
   if (*index > store_.get_partition(partition).header.committed_index) {
     for (const Replica& replica : state.replicas) {
-      replica.link->queue_commit(replica.session);
+      if (replica.is_streaming()) {
+        replica.link->queue_commit(replica.session);
+      }
     }
     store_.commit(partition, *index, [&](const Entry& entry) {
       if (state.is_acquired) {
@@ -317,10 +371,10 @@ void Primary::advance_commit(PartitionId partition) {
 }
 
 void Primary::queue_acquisition(PartitionId partition) {
-  const auto acquire_partition = [this, partition, epoch = get_epoch(partition)](int64_t& budget) {
+  const auto acquire_partition = [this, partition, term = get_term(partition)](int64_t& budget) {
     constexpr size_t kMaxLoadCount = StepQueue::kIterationBudget / StepQueue::kEntryChangeCost;
-    // The step of a later epoch continues the loading.
-    if (get_epoch(partition) == epoch) {
+    // The step of a later term continues the loading.
+    if (get_term(partition) == term) {
       const size_t count = std::min(store_.get_partition(partition).get_entry_count(), kMaxLoadCount);
       budget -= StepQueue::kEntryChangeCost * static_cast<int64_t>(count);
       Partition& state = partitions_[partition];
@@ -338,7 +392,7 @@ void Primary::queue_acquisition(PartitionId partition) {
 
 LogUsage Primary::get_usage(PartitionId partition) const {
   LogUsage fullest{store_.get_used_bytes(), get_space_bytes(store_.get_limit_bytes(), SpaceLimit::kData)};
-  for (const Replica& replica : partitions_[partition].replicas) {
+  for (const Replica& replica : partitions_[partition].get_awaited_replicas()) {
     const LogUsage usage = replica.link->get_usage();
     if (usage.capacity_bytes > 0 &&
         static_cast<double>(usage.used_bytes) * static_cast<double>(fullest.capacity_bytes) >
@@ -351,14 +405,14 @@ LogUsage Primary::get_usage(PartitionId partition) const {
 
 void Primary::set_space_claim(PartitionId partition, const SpaceClaim& claim) {
   for (const auto& [id, link] : links_.get_links()) {
-    const bool is_holder = std::ranges::count(partitions_[partition].replicas, link, &Replica::link) > 0;
+    const bool is_holder = std::ranges::count(partitions_[partition].get_awaited_replicas(), link, &Replica::link) > 0;
     link->set_space_claim(is_holder ? claim : SpaceClaim{});
   }
 }
 
 SpaceClaim Primary::get_highest_claim(PartitionId partition) const {
   SpaceClaim claim;
-  for (const Replica& replica : partitions_[partition].replicas) {
+  for (const Replica& replica : partitions_[partition].get_awaited_replicas()) {
     claim = std::max(claim, replica.link->get_highest_claim());
   }
   return claim;
@@ -367,7 +421,7 @@ SpaceClaim Primary::get_highest_claim(PartitionId partition) const {
 bool Primary::has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const {
   const SpaceLimit limit = space == SpaceClass::kData ? SpaceLimit::kData : SpaceLimit::kRelease;
   return store_.has_space(charge_bytes, limit) &&
-         std::ranges::all_of(partitions_[partition].replicas,
+         std::ranges::all_of(partitions_[partition].get_awaited_replicas(),
                              [&](const Replica& replica) { return replica.link->has_space(charge_bytes, limit); });
 }
 

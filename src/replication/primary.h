@@ -3,39 +3,60 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <ranges>
 #include <vector>
 
 #include <absl/container/inlined_vector.h>
 
 #include "base/rate_meter.h"
 #include "replication/follower_link.h"
-#include "replication/log_report.h"
-#include "replication/replicated_log.h"
+#include "replication/log_shard.h"
 
 namespace eagerpipe::replication {
 
-/// Leads the partitions of which the map makes this shard the primary: synchronizes their followers, replicates new
-/// entries, and commits an entry when every holder has it on disk (I5).
+/// Gets the answers to this shard's Prepare messages and the refusals of its manifests. Their partitions are known.
+class PromiseHandler {
+ public:
+  virtual ~PromiseHandler() = default;
+  virtual void on_promise(const FollowerLink& link, const Promise& promise) = 0;
+  virtual void on_refusal(const Refusal& refusal) = 0;
+};
+
+/// Leads the partitions whose elections this shard has won: synchronizes their followers, and replicates and commits
+/// new entries (I5).
+///
+/// Every follower gets every descriptor. Writers and commits wait for the **awaited** followers, which get the payloads
+/// as they arrive. These are the full holders, without those that have stalled. If none is left, a standby substitutes.
+/// A stalled holder keeps its session, and gets its payloads from the disk until it has caught up.
 class Primary final : private FollowerLinkHandler {
  public:
-  /// The period of run_tick.
-  static constexpr Duration kTickInterval = 100ms;
-
-  Primary(const ShardContext& context, LogStore& store, StepQueue& steps, size_t partition_count,
+  Primary(const ShardContext& context, LogStore& store, StepQueue& steps, PartitionTable table,
           TrafficClass backfill_class);
 
   void set_handler(LogHandler& handler) { handler_ = &handler; }
-  /// Starts, continues or, with null, stops leading the partition.
-  void apply_assignment(PartitionId partition, const PartitionInfo* assignment);
+  void set_promise_handler(PromiseHandler& handler) { promise_handler_ = &handler; }
+  /// Starts or continues leading, with the other holders of the map as followers. The copy has every committed entry.
+  /// `silent_shard` is a follower that is known to be stalled, or invalid.
+  void start_term(PartitionId partition, uint32_t term, ShardId silent_shard);
+  /// Commits nothing more in the present term. The role keeps the partition, because this shard may win the next.
+  void suspend_term(PartitionId partition);
+  void stop_leading(PartitionId partition);
+  /// The link to any listed process, which a candidate shares with the sessions that follow its election.
+  std::shared_ptr<FollowerLink> get_link(const Holder& holder) { return links_.get_link(holder); }
   void handle_disk_progress();
-  /// Reconnects, repeats rejected sessions, sends waiting commits and measures delays.
+  /// Reconnects, repeats rejected sessions, sends heartbeats, measures delays and replaces stalled followers.
   void run_tick();
   void report_lag(PartitionId partition, PartitionLag lag);
   /// Needs `report.disk_error`.
   void add_to_report(LogReport& report) const;
 
   bool is_acquired(PartitionId partition) const { return partitions_[partition].is_acquired; }
-  uint32_t get_epoch(PartitionId partition) const { return partitions_[partition].epoch; }
+  bool is_leading(PartitionId partition) const { return get_term(partition) != 0; }
+  uint32_t get_term(PartitionId partition) const { return partitions_[partition].term; }
+  /// Whether the process on `link` is a follower in the present term.
+  bool is_follower(PartitionId partition, const FollowerLink& link) const;
+  /// How often a standby has begun to substitute for a backup.
+  uint64_t get_substitution_count() const { return substitution_count_; }
   /// Loads what an entry or a commit needs, at depths 0 and 1. `partition` may be unknown.
   void prefetch_partition(PartitionId partition, size_t depth) const;
   TimePoint request_leadership_proof(PartitionId partition);
@@ -61,60 +82,78 @@ class Primary final : private FollowerLinkHandler {
     std::shared_ptr<FollowerLink> link;
     /// Null while the link is closed, and from a rejection to the next tick.
     std::shared_ptr<Session> session;
-    /// The map does not yet show that both have this epoch's entries.
-    bool needs_report = false;
+    bool is_standby = false;
+    bool is_awaited = false;
+    /// It has stopped answering, and has not yet been prompt for long enough again.
+    bool is_stalled = false;
+    uint32_t prompt_tick_count = 0;
     /// For how many ticks the follower has owed the acknowledgment of `probe_index`.
     EntryIndex probe_index = 0;
     uint32_t probe_tick_count = 0;
-    /// Of the latest EpochCheck that the follower has returned.
-    TimePoint epoch_check_time;
 
+    PayloadScope get_scope() const {
+      return !is_standby ? PayloadScope::kAll : is_awaited ? PayloadScope::kUncommitted : PayloadScope::kNone;
+    }
     bool is_streaming() const { return session && session->is_streaming && !session->has_ended; }
     bool is_writable() const { return is_streaming() && link->is_writable(); }
   };
 
   struct Partition {
     /// 0 unless this shard is the primary.
-    uint32_t epoch = 0;
+    uint32_t term = 0;
+    bool is_suspended = false;
     bool is_acquired = false;
     /// The tail is committed, and the role is told in a later step.
     bool is_acquisition_queued = false;
     /// The role has read some of the entries.
     bool is_loading = false;
-    /// Null until this epoch's partition record is durable.
+    /// Null until this term's partition record is durable.
     std::optional<EntryIndex> durable_index;
-    absl::InlinedVector<Replica, 1> replicas;
+    /// In the order of the map, so the standbys are last.
+    absl::InlinedVector<Replica, 2> replicas;
     RateMeter<PartitionLoad::kTimeConstant / 1ms> byte_rate;
     /// Of the latest request for a proof of leadership, and of the latest one that is answered.
     TimePoint proof_request_time;
     TimePoint proof_time;
+
+    auto get_awaited_replicas() const { return replicas | std::views::filter(&Replica::is_awaited); }
   };
 
   /// `index` is durable once `position` is.
   struct UnsyncedIndex {
     LogPosition position = 0;
     PartitionId partition = 0;
-    uint32_t epoch = 0;
+    uint32_t term = 0;
     EntryIndex index = 0;
   };
 
   void on_update(const FollowerLink& link, const FollowerUpdate& update) override;
+  void on_link_ready(FollowerLink& link) override;
+  void on_manifest_listed(PartitionId partition) override { advance_commit(partition); }
   void on_link_lost(FollowerLink& link) override;
 
   void prefetch_commits(std::span<const Acknowledgment> acknowledgments) const;
   void apply_acknowledgment(const Acknowledgment& acknowledgment);
-  void start_epoch(PartitionId partition, const PartitionInfo& assignment);
+  const PartitionInfo& get_assignment(PartitionId partition) const { return (context_.map.get().*table_)[partition]; }
+  /// Throws FormatError if the partition is unknown.
+  void check_partition(PartitionId partition) const;
   void start_session(PartitionId partition, Replica& replica);
   /// Null if the session has ended.
   Replica* find_replica(PartitionId partition, SessionId session);
   void send_missing_entries(Replica& replica, const MissingEntries& missing);
   /// Gives the entry the next index, and adds it to this shard's copy.
   EntryPointer store_entry(PartitionId partition, PayloadWriter& payload, const EntryHeader& header);
+  /// Gives a new entry to a follower that does not get it from a writer.
+  static void queue_entry(Replica& replica, const EntryPointer& entry);
   void await_sync(PartitionId partition);
   void advance_commit(PartitionId partition);
   void queue_acquisition(PartitionId partition);
-  void send_epoch_checks(PartitionId partition);
-  void advance_proof(PartitionId partition);
+  void send_term_checks(PartitionId partition);
+  void advance_proof(PartitionId partition, TimePoint time);
+  void review_followers(PartitionId partition);
+  /// Decides which followers are awaited, and starts the sessions that this needs.
+  void choose_followers(PartitionId partition);
+  void free_redundant_payloads(PartitionId partition);
   void measure_followers();
   void probe_replica(PartitionId partition, Replica& replica);
   /// Continues transfers, and then wakes the role.
@@ -122,7 +161,9 @@ class Primary final : private FollowerLinkHandler {
 
   const ShardContext context_;
   LogStore& store_;
+  const PartitionTable table_;
   LogHandler* handler_ = nullptr;
+  PromiseHandler* promise_handler_ = nullptr;
   Task resume_task_;
   TransferContext transfers_;
   FollowerLinkSet links_;
@@ -131,6 +172,7 @@ class Primary final : private FollowerLinkHandler {
   std::map<PartitionId, std::pair<PartitionLag, TimePoint>> lags_;
   std::deque<UnsyncedIndex> unsynced_indexes_;
   SessionId next_session_ = 1;
+  uint64_t substitution_count_ = 0;
   /// The role gets on_log_writable as soon as the store is writable.
   bool is_role_awaiting_disk_ = false;
 };

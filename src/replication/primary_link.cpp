@@ -3,6 +3,22 @@
 #include <spdlog/spdlog.h>
 
 namespace eagerpipe::replication {
+namespace {
+
+/// `writer` is null if the payload did not fit.
+ReceivedEntry create_entry(SessionId session, ByteView descriptor, PayloadWriter* writer, bool is_corrupt) {
+  using enum ReceivedEntry::Payload;
+  if (writer == nullptr || writer->is_corrupt()) {
+    return {session, descriptor, kRefused};
+  }
+  if (const auto fields = read_object<EntryFields>(descriptor);
+      writer->get_payload_bytes() != (is_corrupt ? 0 : fields.payload_bytes)) {
+    throw FormatError("replicated entry " + std::to_string(fields.index) + " has the wrong payload size");
+  }
+  return {session, descriptor, is_corrupt ? kCorrupt : kWritten, writer};
+}
+
+}  // namespace
 
 /// Consumes a channel as fast as the disk queue takes it.
 class PrimaryLink::Channel final : private ReceiverHandler {
@@ -56,6 +72,9 @@ class PrimaryLink::Channel final : private ReceiverHandler {
       case WholeEntry::kType:
         link_.add_whole_entry(item.bytes);
         break;
+      case BareEntry::kType:
+        link_.add_bare_entries(body);
+        break;
       case SelectWriter::kType: {
         const auto message = decode<SelectWriter>(body);
         link_.select_writer(message);
@@ -106,6 +125,16 @@ PrimaryLink::PrimaryLink(EventLoop& loop, LogStore& store, PrimaryLinkHandler& h
 
 PrimaryLink::~PrimaryLink() = default;
 
+void PrimaryLink::send_promise(const Promise& promise) {
+  update_.promises.push_back(promise);
+  update_task_.schedule();
+}
+
+void PrimaryLink::send_refusal(const Refusal& refusal) {
+  update_.refusals.push_back(refusal);
+  update_task_.schedule();
+}
+
 void PrimaryLink::send_missing_entries(MissingEntries missing) {
   update_.missing.push_back(std::move(missing));
   update_task_.schedule();
@@ -129,7 +158,8 @@ void PrimaryLink::send_update() {
                             store_.get_used_bytes(), received_charge_bytes_, received_run_count_,
                             handler_.get_highest_claim()};
   if (space == update_.space && update_.missing.empty() && update_.acknowledgments.empty() &&
-      update_.rejections.empty() && update_.confirmed_epochs.empty()) {
+      update_.rejections.empty() && update_.confirmed_terms.empty() && update_.promises.empty() &&
+      update_.refusals.empty()) {
     return;
   }
   update_.space = space;
@@ -137,7 +167,9 @@ void PrimaryLink::send_update() {
   update_.missing.clear();
   update_.acknowledgments.clear();
   update_.rejections.clear();
-  update_.confirmed_epochs.clear();
+  update_.confirmed_terms.clear();
+  update_.promises.clear();
+  update_.refusals.clear();
 }
 
 void PrimaryLink::handle_disk_progress() {
@@ -179,9 +211,15 @@ void PrimaryLink::on_message(MessageType type, ByteView body) {
     if (update.space_claim) {
       handler_.set_space_claim(hello_.primary, *update.space_claim);
     }
-    for (const EpochCheck& check : update.epoch_checks) {
-      if (handler_.is_current_epoch(check.partition, check.epoch)) {
-        update_.confirmed_epochs.push_back(check);
+    for (const Prepare& prepare : update.prepares) {
+      handler_.on_prepare(*this, prepare);
+    }
+    for (const SessionIndex& position : update.redundant_payloads) {
+      handler_.on_redundant_payloads(*this, position);
+    }
+    for (const TermCheck& check : update.term_checks) {
+      if (handler_.is_promised_term(check.partition, check.term)) {
+        update_.confirmed_terms.push_back(check);
         update_task_.schedule();
       }
     }
@@ -280,14 +318,29 @@ void PrimaryLink::add_whole_entry(Slice message) {
     writer.emplace(store_).reserve_space(message.size());
     writer->append(std::move(message), true);
   }
-  handler_.on_entry(*this, {.session = header.session}, head.get_bytes().subspan(sizeof header),
-                    writer ? &*writer : nullptr);
+  handler_.on_entry(
+      *this, create_entry(header.session, head.get_bytes().subspan(sizeof header), writer ? &*writer : nullptr, false));
+}
+
+void PrimaryLink::add_bare_entries(ByteView message) {
+  while (!message.empty()) {
+    const auto header = read_object<BareEntry>(message);
+    if (header.descriptor_bytes > message.size() - sizeof header) {
+      throw FormatError("the descriptor of a replicated entry exceeds its message");
+    }
+    const ByteView descriptor = message.subspan(sizeof header, header.descriptor_bytes);
+    const bool fits = has_space(kEntryReservationBytes, read_object<EntryFields>(descriptor).release_count > 0);
+    handler_.on_entry(
+        *this, {header.session, descriptor, fits ? ReceivedEntry::Payload::kAbsent : ReceivedEntry::Payload::kRefused});
+    message = message.subspan(sizeof header + header.descriptor_bytes);
+  }
 }
 
 void PrimaryLink::finish_entry(ByteView message) {
   const auto finish = read_object<FinishEntry>(message);
   const auto writer = writers_.extract(finish.writer);
-  handler_.on_entry(*this, finish, message.subspan(sizeof(FinishEntry)), writer ? writer.mapped().get() : nullptr);
+  handler_.on_entry(*this, create_entry(finish.session, message.subspan(sizeof(FinishEntry)),
+                                        writer ? writer.mapped().get() : nullptr, finish.is_corrupt != 0));
 }
 
 }  // namespace eagerpipe::replication

@@ -6,12 +6,32 @@
 #include <memory>
 
 #include "replication/messages.h"
+#include "replication/silence_detector.h"
 #include "runtime/event_loop.h"
 #include "storage/log_store.h"
 
 namespace eagerpipe::replication {
 
 class PrimaryLink;
+
+/// An entry as a link has received it.
+struct ReceivedEntry {
+  enum class Payload : uint8_t {
+    kWritten,
+    /// The sender has left it out.
+    kAbsent,
+    /// The sender of an offer has found it corrupt.
+    kCorrupt,
+    /// The entry does not fit, or its payload was damaged here.
+    kRefused,
+  };
+
+  SessionId session = 0;
+  ByteView descriptor;
+  Payload payload = Payload::kRefused;
+  /// For kWritten it has the whole payload, and for kCorrupt it is empty.
+  PayloadWriter* writer = nullptr;
+};
 
 class PrimaryLinkHandler {
  public:
@@ -22,9 +42,10 @@ class PrimaryLinkHandler {
   virtual void verify_hello(const Hello& hello) const = 0;
   virtual void on_manifest(PrimaryLink& link, Manifest manifest) = 0;
   virtual void on_commit(PrimaryLink& link, const SessionIndex& position) = 0;
-  virtual bool is_current_epoch(PartitionId partition, uint32_t epoch) const = 0;
-  /// `writer` has the whole payload, or is null if that did not fit.
-  virtual void on_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) = 0;
+  virtual void on_prepare(PrimaryLink& link, const Prepare& prepare) = 0;
+  virtual bool is_promised_term(PartitionId partition, uint32_t term) const = 0;
+  virtual void on_entry(PrimaryLink& link, const ReceivedEntry& entry) = 0;
+  virtual void on_redundant_payloads(PrimaryLink& link, const SessionIndex& position) = 0;
   virtual void on_backfill_end(PrimaryLink& link, const SessionIndex& position) = 0;
   virtual void on_claims(PrimaryLink& link, const CopyClaims& request) = 0;
   virtual void set_space_claim(ShardId primary, const SpaceClaim& claim) = 0;
@@ -41,6 +62,11 @@ class PrimaryLink final : private LinkHandler {
 
   const Hello& get_primary() const { return hello_; }
 
+  /// Call it once per tick. Returns false while the primary is silent.
+  bool check_liveness() { return silence_detector_.update(link_->get_input_time(), kTickInterval); }
+
+  void send_promise(const Promise& promise);
+  void send_refusal(const Refusal& refusal);
   void send_missing_entries(MissingEntries missing);
   void send_rejection(const SessionIndex& position);
   void send_proofs(const CopyClaims& proofs);
@@ -65,6 +91,7 @@ class PrimaryLink final : private LinkHandler {
   bool has_space(uint64_t charge_bytes, bool may_use_reserve) const;
   void finish_entry(ByteView message);
   void add_whole_entry(Slice message);
+  void add_bare_entries(ByteView message);
 
   struct UnsyncedAcknowledgment {
     LogPosition position;
@@ -87,6 +114,7 @@ class PrimaryLink final : private LinkHandler {
   FollowerUpdate update_;
   uint64_t received_charge_bytes_ = 0;
   uint64_t received_run_count_ = 0;
+  SilenceDetector silence_detector_;
   Task update_task_;
   Task resume_task_;
 };

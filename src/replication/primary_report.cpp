@@ -8,11 +8,6 @@
 namespace eagerpipe::replication {
 
 void Primary::measure_followers() {
-  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
-    for (Replica& replica : partitions_[partition].replicas) {
-      probe_replica(partition, replica);
-    }
-  }
   const TimePoint now = context_.loop.get_time();
   std::erase_if(lags_, [now](const auto& entry) { return now - entry.second.second > kLoadControl.averaging_time; });
   for (const auto& [id, link] : links_.get_links()) {
@@ -25,7 +20,9 @@ void Primary::measure_followers() {
 }
 
 void Primary::probe_replica(PartitionId partition, Replica& replica) {
-  const bool has_answered = replica.is_streaming() && replica.session->acknowledged_index >= replica.probe_index;
+  // A standby acknowledges only the manifest.
+  const EntryIndex owed_index = replica.get_scope() == PayloadScope::kNone ? 0 : replica.probe_index;
+  const bool has_answered = replica.is_streaming() && replica.session->acknowledged_index >= owed_index;
   // An entry that this shard cannot read back from its own disk, yet or at all, is not the follower's fault.
   if (has_answered || partitions_[partition].durable_index < replica.probe_index ||
       (replica.session && replica.session->has_ended)) {
@@ -65,27 +62,31 @@ void Primary::add_to_report(LogReport& report) const {
   const TimePoint now = context_.loop.get_time();
   for (size_t partition = 0; partition < partitions_.size(); ++partition) {
     const Partition& state = partitions_[partition];
-    if (const auto bytes_per_s = state.epoch == 0 ? 0 : static_cast<uint64_t>(state.byte_rate.get_rate(now));
+    if (const auto bytes_per_s = state.term == 0 ? 0 : static_cast<uint64_t>(state.byte_rate.get_rate(now));
         bytes_per_s > 0 || lags_.contains(partition)) {
       const auto lag = lags_.find(partition);
       report.partition_loads.push_back({static_cast<PartitionId>(partition), bytes_per_s,
                                         lag == lags_.end() ? PartitionLag::kNone : lag->second.first,
                                         store_.get_partition(partition).header.committed_index});
     }
-    if (const LogUsage usage = get_usage(partition); state.epoch != 0 && usage.used_bytes >= usage.capacity_bytes) {
+    if (const LogUsage usage = get_usage(partition); state.term != 0 && usage.used_bytes >= usage.capacity_bytes) {
       report.blocked_partitions.push_back(
           {static_cast<PartitionId>(partition), store_.get_partition(partition).used_bytes});
     }
-    if (!state.replicas.empty() && state.replicas.back().needs_report &&
-        state.replicas.back().link->is_backfill_blocked()) {
-      report.blocked_backfills.push_back({static_cast<PartitionId>(partition), state.epoch});
-    }
+    const PartitionInfo& assignment = get_assignment(partition);
     for (const Replica& replica : state.replicas) {
-      // A follower that is known to be complete can replace a primary that cannot write.
-      if (replica.needs_report && (state.durable_index || !report.disk_error.empty()) && replica.session &&
-          replica.session->is_complete) {
-        report.synchronized_followers.push_back({static_cast<PartitionId>(partition), state.epoch,
-                                                 replica.link->get_shard(), state.durable_index.has_value()});
+      const ShardId shard = replica.link->get_shard();
+      if (const Holder* holder = assignment.find_holder(shard); holder != nullptr && !replica.is_standby) {
+        const bool is_complete = holder->state == HolderState::kComplete;
+        if (!is_complete && holder == &assignment.holders.back() && replica.link->is_backfill_blocked()) {
+          report.blocked_backfills.push_back({static_cast<PartitionId>(partition), state.term});
+        }
+        // A follower that is known to be complete can replace a primary that cannot write.
+        if ((!is_complete || assignment.min_copy_epoch == 0 || !assignment.retired_holders.empty()) &&
+            (state.durable_index || !report.disk_error.empty()) && replica.session && replica.session->is_complete) {
+          report.synchronized_followers.push_back(
+              {static_cast<PartitionId>(partition), state.term, shard, state.durable_index.has_value()});
+        }
       }
       // This wait outlasts sessions and connections, unlike the meter's samples. Its first tick may be partial.
       if (replica.probe_tick_count > 1) {

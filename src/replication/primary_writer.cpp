@@ -5,14 +5,21 @@
 
 namespace eagerpipe::replication {
 
-/// Streams its payload to the followers that the partition had at its start. A follower that joins or reconnects later
-/// gets the finished entry from the disk.
+namespace {
+
+/// A follower that is not awaited loses its session when this many entries wait for it.
+constexpr size_t kMaxQueuedEntryCount = 4096;
+
+}  // namespace
+
+/// Streams its payload to the followers that are awaited from its start on. Any other that needs the payload gets the
+/// finished entry from the disk.
 class Primary::Writer final : public EntryWriter {
  public:
   Writer(Primary& primary, PartitionId partition, size_t payload_bytes, SpaceClass space)
       : primary_(primary), partition_(partition), space_(space), payload_(primary.store_) {
     payload_.reserve_space(payload_bytes);
-    for (const Replica& replica : get_state().replicas) {
+    for (const Replica& replica : get_state().get_awaited_replicas()) {
       if (replica.link->is_open()) {
         const WriterId id = replica.link->get_live_channel().open_writer(payload_bytes, may_use_reserve());
         remote_writers_.push_back({replica.link, id});
@@ -44,10 +51,12 @@ class Primary::Writer final : public EntryWriter {
 
   EntryIndex finish(const EntryHeader& header) override {
     const EntryPointer entry = primary_.store_entry(partition_, payload_, header);
-    for (const Replica& replica : get_state().replicas) {
-      if (replica.is_streaming()) {
+    for (Replica& replica : get_state().replicas) {
+      if (replica.is_awaited && replica.is_streaming()) {
         replica.link->get_live_channel().send_entry(replica.session, entry, take_remote_writer(*replica.link));
         replica.link->piggyback_commits();
+      } else {
+        queue_entry(replica, entry);
       }
     }
     return entry->fields.index;
@@ -62,10 +71,10 @@ class Primary::Writer final : public EntryWriter {
   Partition& get_state() { return primary_.partitions_[partition_]; }
   bool may_use_reserve() const { return space_ == SpaceClass::kRelease; }
 
-  /// First forgets the remote writers whose connection is lost, and abandons those of former followers.
+  /// First forgets the remote writers whose connection is lost, and abandons those that are no longer awaited.
   template <class Visitor>
   void visit_remote_writers(const Visitor& visitor) {
-    const auto& replicas = get_state().replicas;
+    auto replicas = get_state().get_awaited_replicas();
     for (auto remote = remote_writers_.begin(); remote != remote_writers_.end();) {
       const bool is_connected = remote->link->has_writer(remote->id);
       if (is_connected && std::ranges::find(replicas, remote->link, &Replica::link) != replicas.end()) {
@@ -116,19 +125,38 @@ EntryIndex Primary::append_entry(PartitionId partition, const Slice& payload, co
   writer.reserve_space(payload.size());
   writer.append(payload, true);
   const EntryPointer entry = store_entry(partition, writer, header);
-  for (const Replica& replica : state.replicas) {
-    if (replica.is_streaming()) {
+  for (Replica& replica : state.replicas) {
+    if (replica.is_awaited && replica.is_streaming()) {
       replica.link->get_live_channel().send_whole_entry(replica.session, entry, payload, space == SpaceClass::kRelease);
       replica.link->piggyback_commits();
+    } else {
+      queue_entry(replica, entry);
     }
   }
   return entry->fields.index;
 }
 
+void Primary::queue_entry(Replica& replica, const EntryPointer& entry) {
+  std::shared_ptr<Session>& session = replica.session;
+  if (!session || session->has_ended) {
+    return;
+  }
+  if (!replica.is_awaited && session->unsent_entries.size() + session->queued_count >= kMaxQueuedEntryCount) {
+    end_session(session);
+  } else if (session->is_streaming && session->scope != PayloadScope::kNone) {
+    replica.link->get_live_channel().send_entry(session, entry, 0);
+  } else {
+    session->unsent_entries.push_back(entry);
+    if (session->is_streaming) {
+      replica.link->queue_descriptors(session);
+    }
+  }
+}
+
 EntryPointer Primary::store_entry(PartitionId partition, PayloadWriter& payload, const EntryHeader& header) {
   EAGERPIPE_CHECK(is_acquired(partition));
   const EntryIndex index = store_.get_partition(partition).header.last_index + 1;
-  payload.close_payload().set_header(partition, index, get_epoch(partition), header);
+  payload.close_payload().set_header(partition, index, get_term(partition), header);
   EntryPointer entry = payload.finish();
   await_sync(partition);
   return entry;

@@ -111,6 +111,7 @@ class ReplicatedLog {
 
   // The following need a partition between on_partition_acquired and on_partition_lost.
 
+  /// The term of this primary. It rises with each election, and is higher than that of any predecessor.
   virtual uint32_t get_epoch(PartitionId partition) const = 0;
   virtual EntryIndex get_next_index(PartitionId partition) const = 0;
   /// That of the last start from disks, or the root.

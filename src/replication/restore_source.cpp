@@ -9,15 +9,30 @@ RestoreSource::RestoreSource(const ShardContext& context, LogStore& store, StepQ
       links_(context, transfers_, *this, TrafficClass::kLive) {}
 
 void RestoreSource::apply_assignment(PartitionId partition, const PartitionInfo* assignment) {
-  if (const auto offer = offers_.find(partition); offer != offers_.end()) {
-    if (assignment != nullptr && assignment->epoch == offer->second.epoch) {
-      return;
-    }
+  assignment != nullptr ? start_offer(partition, assignment->epoch, 0, assignment->holders[0])
+                        : end_offer(partition, false);
+}
+
+void RestoreSource::offer_to_candidate(PartitionId partition, uint32_t term, uint32_t round, const Holder& candidate) {
+  start_offer(partition, term, round, candidate);
+}
+
+void RestoreSource::end_election_offer(PartitionId partition) {
+  end_offer(partition, true);
+}
+
+void RestoreSource::start_offer(PartitionId partition, uint32_t term, uint32_t round, const Holder& target) {
+  if (Offer& offer = offers_[partition]; offer.term != term || offer.round != round) {
+    end_session(offer.session);
+    start_session(partition, offer = {term, round, links_.get_link(target)});
+  }
+}
+
+void RestoreSource::end_offer(PartitionId partition, bool is_for_candidate) {
+  if (const auto offer = offers_.find(partition);
+      offer != offers_.end() && (offer->second.round != 0) == is_for_candidate) {
     end_session(offer->second.session);
     offers_.erase(offer);
-  }
-  if (assignment != nullptr) {
-    start_session(partition, offers_[partition] = {assignment->epoch, links_.get_link(assignment->holders[0])});
   }
 }
 
@@ -57,8 +72,8 @@ void RestoreSource::on_link_lost(FollowerLink& link) {
 
 void RestoreSource::start_session(PartitionId partition, Offer& offer) {
   if (offer.link->is_open()) {
-    offer.session = offer.link->start_session(partition, offer.epoch, next_session_++);
-    offer.session->is_restore = true;
+    offer.session = offer.link->start_session(partition, offer.term, next_session_++, PayloadScope::kAll);
+    offer.session->is_offer = true;
   }
 }
 

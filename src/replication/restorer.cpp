@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replication/branch_rank.h"
+#include "replication/release_set.h"
 
 namespace eagerpipe::replication {
 namespace {
@@ -58,7 +59,9 @@ void remove_abandoned_entries(Manifest& offer, const CopyHeader& header, const P
 
 void Restorer::apply_assignment(PartitionId partition, const PartitionInfo* assignment) {
   if (assignment == nullptr) {
-    restores_.erase(partition);
+    if (const auto restore = restores_.find(partition); restore != restores_.end() && !restore->second.on_merged) {
+      restores_.erase(restore);
+    }
     return;
   }
   Restore& restore = restores_[partition];
@@ -70,6 +73,19 @@ void Restorer::apply_assignment(PartitionId partition, const PartitionInfo* assi
   }
   // A node that was awaited may be down now.
   advance_restore(partition, restore);
+}
+
+void Restorer::start_election_merge(PartitionId partition, uint32_t term, std::vector<ShardId> sources,
+                                    std::function<void()> on_merged) {
+  Restore& restore = restores_[partition];
+  restore = {.epoch = term, .voters = std::move(sources), .on_merged = std::move(on_merged)};
+  advance_restore(partition, restore);
+}
+
+void Restorer::end_election_merge(PartitionId partition) {
+  if (const auto restore = restores_.find(partition); restore != restores_.end() && restore->second.on_merged) {
+    restores_.erase(restore);
+  }
 }
 
 void Restorer::run_tick() {
@@ -115,32 +131,39 @@ void Restorer::add_offer(PrimaryLink& link, Manifest manifest) {
   advance_restore(partition, restore->second);
 }
 
-void Restorer::add_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) {
-  const auto fields = read_object<EntryFields>(descriptor);
-  Restore* restore = find_transfer(link, fields.partition, message.session);
+void Restorer::add_entry(PrimaryLink& link, const ReceivedEntry& received) {
+  using enum ReceivedEntry::Payload;
+  const auto fields = read_object<EntryFields>(received.descriptor);
+  Restore* restore = find_transfer(link, fields.partition, received.session);
   if (restore == nullptr) {
     return;
   }
-  if (writer == nullptr || writer->is_corrupt()) {
-    link.send_rejection({fields.partition, message.session, fields.index});
+  if (received.payload == kRefused) {
+    link.send_rejection({fields.partition, received.session, fields.index});
     restore->offers.erase(std::exchange(restore->merge, std::nullopt)->source);
     advance_restore(fields.partition, *restore);
     return;
   }
-  const bool is_corrupt = message.is_corrupt != 0;
   const PartitionCopy& copy = store_.get_partition(fields.partition);
   const EntryPointer own = copy.find_entry(fields.index);
-  if (writer->get_payload_bytes() != (is_corrupt ? 0 : fields.payload_bytes) || (own && !own->is_corrupt)) {
-    throw FormatError("restored entry " + std::to_string(fields.index) + " is not missing, or has the wrong size");
+  if (own && !own->is_corrupt && !own->is_absent) {
+    throw FormatError("restored entry " + std::to_string(fields.index) + " is not missing");
   }
-  // An entry of the tail that one holder lacks and the other has damaged was never committed, nor was a later one.
-  const bool ends_tail = fields.index > copy.header.last_index && !accepts_loss(fields.partition) &&
-                         (is_corrupt || fields.index > copy.header.last_index + 1);
-  if (!ends_tail && !(own && is_corrupt)) {
-    Entry& entry = writer->close_payload();
-    entry.parse_descriptor(descriptor);
-    entry.is_corrupt = is_corrupt;
-    writer->finish();
+  const bool is_tail = fields.index > copy.header.last_index && !accepts_loss(fields.partition);
+  if ((own && received.payload != kWritten) || (is_tail && fields.index > copy.header.last_index + 1)) {
+    return;
+  }
+  if (own && own->is_absent) {
+    received.writer->supply_payload(own);
+  } else if (received.payload == kAbsent || (received.payload == kCorrupt && is_tail)) {
+    // This copy has never acknowledged an entry beyond its end, which a corrupt one would suggest.
+    store_.insert_absent_entry(received.descriptor);
+    restore->merge->has_added_absent_entries = true;
+  } else {
+    Entry& entry = received.writer->close_payload();
+    entry.parse_descriptor(received.descriptor);
+    entry.is_corrupt = received.payload == kCorrupt;
+    received.writer->finish();
   }
 }
 
@@ -185,7 +208,7 @@ void Restorer::advance_restore(PartitionId partition, Restore& restore) {
   }
   for (const auto& [source, offer] : restore.offers) {
     if (!offer.is_merged) {
-      if (adopt_later_history(offer.manifest)) {
+      if (!restore.on_merged && adopt_later_history(offer.manifest)) {
         restore.repeat_merges();
       }
       const IndexGap& gap = store_.get_partition(partition).header.gap;
@@ -194,8 +217,8 @@ void Restorer::advance_restore(PartitionId partition, Restore& restore) {
       return;
     }
   }
-  const ClusterMap& map = context_.map.get();
   if (!accepts_loss(partition)) {
+    drop_uncommitted_absent_tail(partition, restore);
     const std::set<EntryIndex> released_indexes = list_corrupt_entries_that_tail_releases(partition, restore);
     if (!released_indexes.empty() && restore.verifier == nullptr) {
       // A tail with unread damage could still be cut off.
@@ -205,12 +228,25 @@ void Restorer::advance_restore(PartitionId partition, Restore& restore) {
       store_.drop_entries(partition, index, index + 1);
     }
     drop_uncommitted_damaged_tail(partition, restore);
-  } else if (std::ranges::all_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
-               return shard == context_.id || restore.offers.contains(shard) || !map.nodes[shard.node].is_running() ||
-                      map.find_endpoint(shard) == nullptr;
-             })) {
+    drop_uncommitted_absent_tail(partition, restore);
+    if (restore.on_merged && has_all_offers(partition, restore)) {
+      restore.on_merged();
+    }
+  } else if (has_all_offers(partition, restore)) {
     accept_loss(partition, restore);
   }
+}
+
+bool Restorer::has_all_offers(PartitionId partition, const Restore& restore) const {
+  const auto has_offer = [&](ShardId shard) { return restore.offers.contains(shard); };
+  if (restore.on_merged) {
+    return std::ranges::all_of(restore.voters, has_offer);
+  }
+  const ClusterMap& map = context_.map.get();
+  return std::ranges::all_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
+    return shard == context_.id || has_offer(shard) || !map.nodes[shard.node].is_running() ||
+           map.find_endpoint(shard) == nullptr;
+  });
 }
 
 /// The copy keeps the entries that belong to the offer's history, and all later ones become its gap.
@@ -266,8 +302,8 @@ void Restorer::add_merge_step(PartitionId partition, const Merge& merge, MergeSt
 StepQueue::Result Restorer::request_entries(PartitionId partition, Restore& restore, int64_t& budget) {
   Merge& merge = *restore.merge;
   const Offer& offer = restore.offers.at(merge.source);
-  if (!merge.scan.visit_entries(offer.manifest, budget, [&](EntryIndex index, uint32_t epoch) {
-        return needs_entry(offer.manifest, merge.valid_index, index, epoch);
+  if (!merge.scan.visit_entries(offer.manifest, budget, [&](EntryIndex index, const EntryRun& run) {
+        return needs_entry(offer.manifest, merge.valid_index, index, run);
       })) {
     return StepQueue::Result::kUnfinished;
   }
@@ -281,11 +317,12 @@ StepQueue::Result Restorer::request_entries(PartitionId partition, Restore& rest
   return StepQueue::Result::kDone;
 }
 
-bool Restorer::needs_entry(const Manifest& offer, EntryIndex valid_index, EntryIndex index, uint32_t epoch) const {
+bool Restorer::needs_entry(const Manifest& offer, EntryIndex valid_index, EntryIndex index, const EntryRun& run) const {
+  const uint32_t epoch = run.epoch;
   const PartitionCopy& copy = store_.get_partition(offer.partition);
   const CopyHeader& header = copy.header;
   if (const EntryPointer own = copy.find_entry(index)) {
-    return own->is_corrupt && own->fields.epoch == epoch;
+    return (own->is_corrupt || own->is_absent) && own->fields.epoch == epoch && !run.is_absent;
   }
   if (accepts_loss(offer.partition)) {
     return (header.gap.contains(index) || index > header.last_index) &&
@@ -312,7 +349,19 @@ StepQueue::Result Restorer::finish_merge(PartitionId partition, Restore& restore
     budget -= StepQueue::kEntryChangeCost * static_cast<int64_t>(1 + entry_count - copy.get_entry_count());
   }
   Offer& offer = restore.offers.at(merge.source);
-  drop_released_corrupt_entries(offer.manifest);
+  for (EntryPointer entry; (entry = copy.find_next_absent_entry(merge.absent_index)) != nullptr; --budget) {
+    if (budget <= 0) {
+      return StepQueue::Result::kUnfinished;
+    }
+    merge.absent_index = entry->fields.index;
+    drop_if_released(offer.manifest, merge.absent_index);
+  }
+  for (const EntryIndex index : absl::btree_set<EntryIndex>(copy.get_corrupt_indexes())) {
+    drop_if_released(offer.manifest, index);
+  }
+  if (merge.has_added_absent_entries) {
+    restore.repeat_merges();
+  }
   CopyHeader header = copy.header;
   header.gap =
       header.gap.intersect(offer.manifest.gap).unite(header.gap.intersect({merge.valid_index + 1, UINT64_MAX}));
@@ -327,20 +376,25 @@ StepQueue::Result Restorer::finish_merge(PartitionId partition, Restore& restore
   return StepQueue::Result::kDone;
 }
 
-void Restorer::drop_released_corrupt_entries(const Manifest& offer) {
-  const auto corrupt_indexes = store_.get_partition(offer.partition).get_corrupt_indexes();
-  for (const EntryIndex index : corrupt_indexes) {
-    if (index <= offer.committed_index && !offer.gap.contains(index) && find_run(offer, index) == nullptr) {
-      store_.drop_entries(offer.partition, index, index + 1);
-    }
+/// The committed index rises first, because a copy must not lack an entry above it without a gap.
+void Restorer::drop_if_released(const Manifest& offer, EntryIndex index) {
+  if (index > offer.committed_index || offer.gap.contains(index) || find_run(offer, index) != nullptr) {
+    return;
   }
+  const PartitionCopy& copy = store_.get_partition(offer.partition);
+  if (const EntryIndex committed_index = std::min(offer.committed_index, copy.header.last_index);
+      committed_index > copy.header.committed_index && !copy.header.gap.is_unbounded()) {
+    store_.commit(offer.partition, committed_index, [](const Entry& /*entry*/) {});
+    store_.set_header(offer.partition, CopyHeader(copy.header));
+  }
+  store_.drop_entries(offer.partition, index, index + 1);
 }
 
 bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, const EntryFields& entry) const {
   const PartitionInfo& assignment = get_assignment(entry.partition);
   const auto retired = std::ranges::find(assignment.retired_holders, shard, &RetiredHolder::shard);
-  const bool was_holder = retired != assignment.retired_holders.end() && retired->last_epoch >= entry.epoch;
-  if (!was_holder && std::ranges::count(assignment.holders, shard, &Holder::shard) == 0) {
+  const bool was_holder = retired != assignment.retired_holders.end() && retired->last_term >= entry.epoch;
+  if (!was_holder && assignment.find_holder(shard) == nullptr) {
     return false;
   }
   const auto offer = restore.offers.find(shard);
@@ -352,16 +406,22 @@ bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, cons
   const bool has_restarted =
       was_holder && retired->incarnation != offer->second.link->get_primary().primary_incarnation;
   const bool is_partly_dropped = manifest.gap.is_unbounded() && manifest.copy_epoch == 0 && !manifest.is_erased;
-  return (run != nullptr && (entry.epoch == 0 || run->epoch == entry.epoch)) ||
+  return (run != nullptr && !run->is_absent && (entry.epoch == 0 || run->epoch == entry.epoch)) ||
          entry.index <= manifest.committed_index || (manifest.gap.contains(entry.index) && !is_partly_dropped) ||
          (has_restarted && (manifest.is_erased || retired->is_erased));
 }
 
-/// An entry commits on two listed copies, so one that no other shard has acknowledged is not committed.
-bool Restorer::may_be_committed(const Restore& restore, const EntryFields& entry) const {
-  return std::ranges::any_of(get_assignment(entry.partition).list_copies(), [&](ShardId shard) {
-    return shard != context_.id && may_have_acknowledged(restore, shard, entry);
-  });
+/// An entry commits when two listed nodes have its payload. This one may be among them unless the payload `is_absent`.
+bool Restorer::may_be_committed(const Restore& restore, const EntryFields& entry, bool is_absent) const {
+  std::set<NodeId> nodes;
+  for (const ShardId shard : get_assignment(entry.partition).list_copies()) {
+    if (shard != context_.id && may_have_acknowledged(restore, shard, entry)) {
+      nodes.insert(shard.node);
+    }
+  }
+  return nodes.size() >= (is_absent ? 2 : 1) || std::ranges::any_of(restore.offers, [&](const auto& offer) {
+           return entry.index <= offer.second.manifest.committed_index;
+         });
 }
 
 /// The tail commits before the role reads anything, as far as it releases its own corrupt entries. No other copy can be
@@ -370,9 +430,9 @@ std::set<EntryIndex> Restorer::list_corrupt_entries_that_tail_releases(Partition
                                                                        const Restore& restore) const {
   const PartitionCopy& copy = store_.get_partition(partition);
   std::set<EntryIndex> indexes;
-  if (!copy.header.gap.is_empty() || !std::ranges::all_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
-        return shard == context_.id || restore.offers.contains(shard);
-      })) {
+  if (!copy.header.gap.is_empty() || find_needed_absent_entry(copy) ||
+      !std::ranges::all_of(get_assignment(partition).list_copies(),
+                           [&](ShardId shard) { return shard == context_.id || restore.offers.contains(shard); })) {
     return indexes;
   }
   std::set<EntryIndex> released_indexes;
@@ -408,7 +468,7 @@ void Restorer::start_verifier(PartitionId partition, Restore& restore) {
 /// Only damage leaves a hole above the committed index, so another holder's old disk would be a second failure.
 void Restorer::drop_uncommitted_damaged_tail(PartitionId partition, const Restore& restore) {
   const PartitionCopy& copy = store_.get_partition(partition);
-  CopyHeader header = copy.header;
+  const CopyHeader& header = copy.header;
   if (!copy.has_holes() || header.gap.is_unbounded()) {
     return;
   }
@@ -419,17 +479,34 @@ void Restorer::drop_uncommitted_damaged_tail(PartitionId partition, const Restor
   }
   if (first_hole.index > header.committed_index && !may_be_committed(restore, first_hole)) {
     report_unverified_truncation(restore, first_hole);
-    header.last_index = first_hole.index - 1;
-    header.gap = {};
-    store_.drop_entries(partition, first_hole.index, UINT64_MAX);
-    store_.set_header(partition, header);
+    truncate_copy(first_hole);
   }
+}
+
+/// It waits for all offers, because one may have the entry that releases the absent one. A truncation can remove such
+/// an entry, so it is repeated.
+void Restorer::drop_uncommitted_absent_tail(PartitionId partition, const Restore& restore) {
+  const PartitionCopy& copy = store_.get_partition(partition);
+  for (EntryPointer entry = find_needed_absent_entry(copy);
+       entry && entry->fields.index > copy.header.committed_index && copy.header.gap.is_empty() &&
+       has_all_offers(partition, restore) && !may_be_committed(restore, entry->fields, true);
+       entry = find_needed_absent_entry(copy)) {
+    truncate_copy(entry->fields);
+  }
+}
+
+void Restorer::truncate_copy(const EntryFields& first_hole) {
+  CopyHeader header = store_.get_partition(first_hole.partition).header;
+  header.last_index = first_hole.index - 1;
+  header.gap = {};
+  store_.drop_entries(first_hole.partition, first_hole.index, UINT64_MAX);
+  store_.set_header(first_hole.partition, header);
 }
 
 void Restorer::report_unverified_truncation(const Restore& restore, const EntryFields& first_hole) {
   for (const RetiredHolder& retired : get_assignment(first_hole.partition).retired_holders) {
     const auto offer = restore.offers.find(retired.shard);
-    if (offer != restore.offers.end() && retired.last_epoch >= first_hole.epoch &&
+    if (offer != restore.offers.end() && retired.last_term >= first_hole.epoch &&
         retired.incarnation != offer->second.link->get_primary().primary_incarnation) {
       spdlog::warn(
           "partition {} is truncated at its damaged entry {}, which the restarted node {} lacks; if that node has an "
@@ -444,8 +521,14 @@ void Restorer::report_unverified_truncation(const Restore& restore, const EntryF
 void Restorer::accept_loss(PartitionId partition, const Restore& restore) {
   const PartitionCopy& copy = store_.get_partition(partition);
   CopyHeader header = copy.header;
-  if (header.epoch == restore.epoch && !copy.has_holes()) {
+  if (header.epoch == restore.epoch && !copy.has_holes() && copy.get_absent_count() == 0) {
     return;
+  }
+  if (const size_t count = copy.get_absent_count(); count > 0) {
+    spdlog::error("{} entries of partition {} have no payload on any running node, and are lost", count, partition);
+  }
+  while (const EntryPointer entry = copy.find_next_absent_entry(0)) {
+    store_.drop_entries(partition, entry->fields.index, entry->fields.index + 1);
   }
   while (!copy.get_corrupt_indexes().empty()) {
     const EntryIndex index = *copy.get_corrupt_indexes().begin();

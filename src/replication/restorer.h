@@ -14,7 +14,8 @@
 namespace eagerpipe::replication {
 
 /// Completes this shard's copy of a partition that is not active from the other copies, entry by entry (I13). The
-/// controller has chosen this copy because no other has a later history, or because the one that has is too full.
+/// controller has chosen this copy because no other has a later history, or because the one that has is too full. A
+/// candidate completes its copy in the same way, from its voters.
 ///
 /// Each other copy sends its manifest as an offer. The offers are merged one at a time: the entries are fetched, and
 /// the gap then shrinks to what the offer does not cover either.
@@ -25,9 +26,13 @@ class Restorer {
 
   /// Starts, continues or, with null, stops restoring the partition.
   void apply_assignment(PartitionId partition, const PartitionInfo* assignment);
+  /// Calls `on_merged` when the offers of all `sources` for `term` have nothing more to add. It may be called again.
+  void start_election_merge(PartitionId partition, uint32_t term, std::vector<ShardId> sources,
+                            std::function<void()> on_merged);
+  void end_election_merge(PartitionId partition);
   /// Asks for the entries that have been found corrupt since the last merge.
   void run_tick();
-  /// 0 unless this shard restores the partition.
+  /// The Manifest::term of the offers. 0 unless this shard restores the partition.
   uint32_t get_epoch(PartitionId partition) const;
   /// The shards that have nothing more to add to this copy.
   std::vector<ShardId> list_merged_sources(PartitionId partition) const;
@@ -36,7 +41,7 @@ class Restorer {
 
   void add_offer(PrimaryLink& link, Manifest manifest);
   // These two ignore the messages of any other session than the one being merged.
-  void add_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer);
+  void add_entry(PrimaryLink& link, const ReceivedEntry& received);
   void end_transfer(const PrimaryLink& link, const SessionIndex& position);
   void remove_link(const PrimaryLink& link);
 
@@ -57,6 +62,10 @@ class Restorer {
     bool is_transferring = false;
     /// The releases of the entries up to here are applied to the new entries.
     EntryIndex release_index = 0;
+    /// The absent entries up to here are not released according to the offer.
+    EntryIndex absent_index = 0;
+    /// It has added entries without their payloads, which an earlier offer may have.
+    bool has_added_absent_entries = false;
   };
 
   struct Restore {
@@ -67,6 +76,9 @@ class Restorer {
     absl::btree_set<EntryIndex> requested_indexes;
     /// All damage must be known before an entry is given up.
     std::unique_ptr<CopyVerifier> verifier;
+    /// These are set in an election.
+    std::vector<ShardId> voters;
+    std::function<void()> on_merged;
 
     bool is_busy() const { return merge || (verifier && !verifier->is_done()); }
     void repeat_merges() {
@@ -88,14 +100,19 @@ class Restorer {
   bool adopt_later_history(const Manifest& offer);
   void add_merge_step(PartitionId partition, const Merge& merge, MergeStep step);
   StepQueue::Result request_entries(PartitionId partition, Restore& restore, int64_t& budget);
-  bool needs_entry(const Manifest& offer, EntryIndex valid_index, EntryIndex index, uint32_t epoch) const;
+  bool needs_entry(const Manifest& offer, EntryIndex valid_index, EntryIndex index, const EntryRun& run) const;
   StepQueue::Result finish_merge(PartitionId partition, Restore& restore, int64_t& budget);
-  void drop_released_corrupt_entries(const Manifest& offer);
+  /// Drops the entry, whose payload is corrupt or absent, if the offer shows that it is released.
+  void drop_if_released(const Manifest& offer, EntryIndex index);
+  /// Whether each copy that can be asked has sent its offer.
+  bool has_all_offers(PartitionId partition, const Restore& restore) const;
   bool may_have_acknowledged(const Restore& restore, ShardId shard, const EntryFields& entry) const;
-  bool may_be_committed(const Restore& restore, const EntryFields& entry) const;
+  bool may_be_committed(const Restore& restore, const EntryFields& entry, bool is_absent = false) const;
   std::set<EntryIndex> list_corrupt_entries_that_tail_releases(PartitionId partition, const Restore& restore) const;
   void start_verifier(PartitionId partition, Restore& restore);
   void drop_uncommitted_damaged_tail(PartitionId partition, const Restore& restore);
+  void drop_uncommitted_absent_tail(PartitionId partition, const Restore& restore);
+  void truncate_copy(const EntryFields& first_hole);
   void report_unverified_truncation(const Restore& restore, const EntryFields& first_hole);
   void accept_loss(PartitionId partition, const Restore& restore);
 

@@ -6,11 +6,26 @@
 
 namespace eagerpipe {
 
+absl::InlinedVector<Holder, 4> PartitionInfo::list_holders() const {
+  absl::InlinedVector<Holder, 4> all_holders(holders.begin(), holders.end());
+  all_holders.insert(all_holders.end(), standbys.begin(), standbys.end());
+  return all_holders;
+}
+
+const Holder* PartitionInfo::find_holder(ShardId shard) const {
+  for (const Holders* list : {&holders, &standbys}) {
+    if (const auto* holder = std::ranges::find(*list, shard, &Holder::shard); holder != list->end()) {
+      return holder;
+    }
+  }
+  return nullptr;
+}
+
 absl::InlinedVector<ShardId, 4> PartitionInfo::list_copies() const {
   absl::InlinedVector<ShardId, 4> shards;
-  std::ranges::transform(holders, std::back_inserter(shards), &Holder::shard);
+  std::ranges::transform(list_holders(), std::back_inserter(shards), &Holder::shard);
   for (const RetiredHolder& retired : retired_holders) {
-    if (std::ranges::count(holders, retired.shard, &Holder::shard) == 0) {
+    if (find_holder(retired.shard) == nullptr) {
       shards.push_back(retired.shard);
     }
   }
@@ -18,8 +33,7 @@ absl::InlinedVector<ShardId, 4> PartitionInfo::list_copies() const {
 }
 
 bool PartitionInfo::lists_copy(ShardId shard) const {
-  return std::ranges::count(holders, shard, &Holder::shard) > 0 ||
-         std::ranges::count(retired_holders, shard, &RetiredHolder::shard) > 0;
+  return find_holder(shard) != nullptr || std::ranges::count(retired_holders, shard, &RetiredHolder::shard) > 0;
 }
 
 PartitionId ClusterMap::get_partition(std::string_view tenant, std::string_view stream_name) const {

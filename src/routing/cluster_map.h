@@ -49,9 +49,9 @@ struct NodeInfo {
 };
 
 enum class HolderState : uint8_t {
-  /// Has every committed entry.
+  /// Had every entry with its payload when the primary last reported, and has been sent all since.
   kComplete,
-  /// Was complete, but has restarted, and its disk is not yet compared with another holder's (I7).
+  /// Was complete, but must be compared with the primary again, as after a restart (I7).
   kUnverified,
   /// Takes new entries, and lacks older ones.
   kBackfilling,
@@ -85,13 +85,13 @@ void serialize(Archive& archive, Holders& holders) {
   }
 }
 
-/// A process that was a holder. Its shard keeps its copy, outside the commit quorum, for as long as it is listed (I13).
+/// A process that was a holder. For as long as it is listed, its shard keeps its copy and votes (I13).
 struct RetiredHolder {
   ShardId shard;
   /// If the node has another one now, it has restarted, so its disk may be older than what it acknowledged (I7).
   uint64_t incarnation = 0;
-  /// The last epoch in which it was a holder.
-  uint32_t last_epoch = 0;
+  /// The last term in which it may have been a holder. 0 if it was found with a copy after it had been unlisted.
+  uint32_t last_term = 0;
   /// A later process has reported a wiped log, which looks intact after the next start.
   bool is_erased = false;
 
@@ -99,36 +99,38 @@ struct RetiredHolder {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(shard, incarnation, last_epoch, is_erased);
+    archive(shard, incarnation, last_term, is_erased);
   }
 };
 
 enum class PartitionState : uint8_t {
-  /// holders[0] is the primary. An entry commits when all holders, and at least two, have it.
+  /// The holders elect a primary, which is holders[0] unless that has just failed.
   kActive,
-  /// No holder may become primary yet: each is down, unverified or incomplete.
+  /// No election can succeed, so the controller compares the copies.
   kWaiting,
   /// All copies together may lack a committed entry.
   kLost,
 };
 
 struct PartitionInfo {
-  /// Increases whenever the holders, their order or their incarnations change; 0 before the first assignment.
+  /// Increases whenever the holders, their order or their incarnations change (routing/epoch.h); 0 before the first
+  /// assignment.
   uint32_t epoch = 0;
   PartitionState state = PartitionState::kWaiting;
-  /// On different nodes: two, or three during a planned move.
+  /// The full holders, which store every payload: the primary, its backup and, during a planned move, the backup's
+  /// replacement. These and `standbys` are all on different hosts.
   Holders holders;
   /// Names the sequence of committed entries (I15). Each recovery that may have lost some raises it by 1.
   uint64_t history = 0;
   /// The first epoch of `history`. A copy of an earlier epoch is no source of entries.
   uint32_t history_epoch = 0;
-  /// Two holders have had this epoch on disk, so a copy of an earlier one is old. 0 until the first two have.
+  /// Two holders have had this term on disk, so a copy of an earlier one is old. 0 until the first two have.
   uint32_t min_copy_epoch = 1;
   /// The partition is not active, and holders[0] fetches the entries that it lacks from the other copies.
   bool is_restoring = false;
   /// A restore may give up the entries that no running node has. Set by an operator, until the partition is active.
   bool is_loss_accepted = false;
-  /// At most one per shard, which may be in `holders` again. Empty once two running holders are complete.
+  /// At most one per shard, which may be a holder again. Empty once two running holders have every payload.
   std::vector<RetiredHolder> retired_holders;
   /// Of a sink partition: new indexes exceed the first of `history` by more than this. Their sum is the wall time in
   /// microseconds of the last start from disks, so disks that were restored from a backup reuse no cursor (I15).
@@ -141,12 +143,21 @@ struct PartitionInfo {
   /// A committed index of `history`, which the leader knew when the partition last stopped. Disks that end below it are
   /// old, even if they have the right epoch (I7).
   uint64_t min_last_index = 0;
+  /// The holders that get every descriptor, but payloads only while the backup is stalled. Their state is not used.
+  Holders standbys;
+  /// holders[0] leads in the epoch's first term without an election, because the controller knows that its copy has
+  /// every committed entry and that no earlier primary can commit.
+  bool is_appointed = false;
 
   /// Invalid unless the partition is active.
   ShardId get_primary() const { return state == PartitionState::kActive ? holders[0].shard : ShardId{}; }
   bool has_complete_backup() const { return holders.size() >= 2 && holders[1].state == HolderState::kComplete; }
   bool is_giving_up_entries() const { return is_restoring && is_loss_accepted; }
-  /// The shards of `holders` and `retired_holders`, each once.
+  /// `holders`, and then `standbys`.
+  absl::InlinedVector<Holder, 4> list_holders() const;
+  /// Null unless `shard` is in `holders` or `standbys`, under any incarnation.
+  const Holder* find_holder(ShardId shard) const;
+  /// The shards of `holders`, `standbys` and `retired_holders`, in that order and each once.
   absl::InlinedVector<ShardId, 4> list_copies() const;
   bool lists_copy(ShardId shard) const;
   bool operator==(const PartitionInfo&) const = default;

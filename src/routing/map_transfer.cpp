@@ -116,6 +116,11 @@ struct MapDelta {
     for (auto& [index, node] : nodes.changes) {
       serialize_appended(archive, node.host);
     }
+    for (VectorDelta<PartitionInfo>* partitions : {&ingress_partitions, &sink_partitions}) {
+      for (auto& [index, partition] : partitions->changes) {
+        serialize_appended(archive, partition.standbys, partition.is_appointed);
+      }
+    }
   }
 
   struct Extensions {

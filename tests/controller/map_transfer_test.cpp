@@ -63,6 +63,7 @@ TEST(MapTransferTest, ListOfAnyLengthThatWasEncodedIsDecoded) {
   for (int id = 0; id < 70'000; ++id) {
     map.revoked_credential_ids.push_back(std::to_string(id));
   }
+  std::ranges::sort(map.revoked_credential_ids);
   EXPECT_TRUE(*apply_map_update({}, encode_map_update({}, map)) == map);
 }
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "routing/epoch.h"
 #include "tests/controller/role_fixture.h"
 
 namespace eagerpipe {
@@ -10,12 +11,13 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Pair;
 
-/// One partition, with node 0 as its primary and node 1 as its backup.
+/// One partition, with node 0 as its primary, node 1 as its backup, and no standby.
 class PartitionRepairTest : public RoleFixture {
  protected:
   void SetUp() override {
+    holder_count = 2;
     start(3, 1);
-    reports[0][0].synchronized_followers = {{0, 1, {1, 0}}};
+    reports[0][0].synchronized_followers = {{0, partitions[0].epoch, {1, 0}}};
     repair();
     reports[0][0] = {};
   }
@@ -30,10 +32,15 @@ class PartitionRepairTest : public RoleFixture {
     return holders;
   }
 
-  void report_position(NodeId node, CopyState state, uint32_t epoch, uint64_t last_index, uint64_t committed_index) {
-    reports[node][0].positions = {{0, partitions[0].epoch, state, epoch, last_index, committed_index}};
+  uint32_t count_epochs() const { return partitions[0].epoch / kTermsPerEpoch; }
+
+  /// The copy has the first term of the partition's `epoch_number`th epoch.
+  void report_position(NodeId node, CopyState state, uint32_t epoch_number, uint64_t last_index,
+                       uint64_t committed_index) {
+    reports[node][0].positions = {
+        {0, partitions[0].epoch, state, epoch_number * kTermsPerEpoch, last_index, committed_index}};
     if (state == CopyState::kIncomplete) {
-      reports[node][0].positions[0].gap = {1, committed_index, 1};
+      reports[node][0].positions[0].gap = {1, committed_index, kTermsPerEpoch};
     }
   }
 
@@ -164,7 +171,7 @@ TEST_F(PartitionRepairTest, LosesThePartitionWithoutAUsableCopyUntilTheOperatorO
   EXPECT_TRUE(run_step([this] { return accept_partition_losses(make_view(), partitions).size() == 1; }));
   repair_until_stable();
   EXPECT_EQ(get_state(), PartitionState::kWaiting);
-  report_position(1, CopyState::kUsable, partitions[0].epoch, 9, 8);
+  report_position(1, CopyState::kUsable, count_epochs(), 9, 8);
   repair();
   EXPECT_EQ(partitions[0].get_primary().node, 1);
   EXPECT_EQ(partitions[0].history, 1U);
@@ -246,7 +253,7 @@ TEST_F(PartitionRepairTest, DisksThatEndBelowAReportedCommitAreLostUntilARecover
   update_committed_indexes(make_view(), partitions, committed_indexes);
   EXPECT_THAT(committed_indexes, ElementsAre(0));
   repair_until_stable();
-  report_position(partitions[0].holders[0].shard.node, CopyState::kUsable, partitions[0].epoch, 9, 8);
+  report_position(partitions[0].holders[0].shard.node, CopyState::kUsable, count_epochs(), 9, 8);
   repair_until_stable();
   EXPECT_EQ(get_state(), PartitionState::kActive);
   EXPECT_EQ(partitions[0].history, 1U);
@@ -264,14 +271,14 @@ class FinishedRestorerTest : public PartitionRepairTest {
     report_position(0, CopyState::kEmpty, 0, 0, 0);
     report_position(1, CopyState::kDamaged, 0, 0, 0);
     get_damaged_position().gap = IndexGap::make_unbounded();
-    get_damaged_position().branches = {{.id = 7, .epoch = 1}};
+    get_damaged_position().branches = {{.id = 7, .epoch = kTermsPerEpoch}};
     repair_until_stable();
     ASSERT_EQ(get_state(), PartitionState::kLost);
     ASSERT_EQ(accept_partition_losses(make_view(), partitions).size(), 1U);
     repair_until_stable();
     ASSERT_TRUE(partitions[0].is_giving_up_entries());
     ASSERT_EQ(partitions[0].holders[0].shard.node, 0);
-    report_position(0, CopyState::kUsable, partitions[0].epoch, 0, 0);
+    report_position(0, CopyState::kUsable, count_epochs(), 0, 0);
   }
 
   CopyPosition& get_damaged_position() { return reports[1][0].positions[0]; }

@@ -196,7 +196,7 @@ TEST_F(PlacementTest, SlowPairOnlyChangesThePairing) {
   EXPECT_FALSE(repair());
   run_until_stable();
   for (const PartitionInfo& partition : partitions) {
-    ASSERT_FALSE(partition.lists_copy({1, 0}) && partition.lists_copy({2, 0}));
+    ASSERT_NE(NodePair(std::minmax(partition.holders[0].shard.node, partition.holders[1].shard.node)), NodePair(1, 2));
   }
   EXPECT_LT(compute_imbalance(count_primaries()), 1.06);
   EXPECT_LT(compute_imbalance(count_copies()), 1.06);
@@ -251,7 +251,7 @@ class ByteBalanceTest : public RoleFixture {
       load = estimator_.get_load();
       balance();
       for (size_t id = 0; id < kPartitionCount; ++id) {
-        change_count += before[id] == partitions[id] ? 0 : 1;
+        change_count += before[id].holders == partitions[id].holders ? 0 : 1;
         meters_[id] = before[id].get_primary() == partitions[id].get_primary() ? meters_[id] : Meter();
       }
     }

@@ -38,6 +38,7 @@ class RoleFixture : public testing::Test {
         role,          nodes,         std::vector<NodeObservation>(nodes.size()), &load, congested_shards, slow_pairs,
         is_overloaded, delayed_shards};
     view.underused_shards = underused_shards;
+    view.holder_count = holder_count;
     view.backlogged_partitions = backlogged_partitions;
     for (size_t node = 0; node < nodes.size(); ++node) {
       if (nodes[node].is_running()) {
@@ -69,7 +70,7 @@ class RoleFixture : public testing::Test {
       const auto is_same = [](const Holder& first, const Holder& second) {
         return first.shard == second.shard && first.incarnation == second.incarnation;
       };
-      if (!std::ranges::equal(before[id].holders, partitions[id].holders, is_same) ||
+      if (!std::ranges::equal(before[id].list_holders(), partitions[id].list_holders(), is_same) ||
           before[id].get_primary() != partitions[id].get_primary()) {
         EXPECT_GT(partitions[id].epoch, before[id].epoch);
       }
@@ -89,7 +90,8 @@ class RoleFixture : public testing::Test {
     for (size_t id = 0; id < partitions.size(); ++id) {
       const ShardId primary = partitions[id].get_primary();
       for (const Holder& holder : partitions[id].holders) {
-        if (primary.is_valid() && holder.state != HolderState::kComplete) {
+        if (primary.is_valid() && holder.shard != primary &&
+            (holder.state != HolderState::kComplete || !partitions[id].retired_holders.empty())) {
           reports[primary.node][primary.index].synchronized_followers.push_back(
               {static_cast<PartitionId>(id), partitions[id].epoch, holder.shard});
         }
@@ -117,12 +119,12 @@ class RoleFixture : public testing::Test {
     return SIZE_MAX;
   }
 
-  /// Sums `get_weight(partition id)` per node over the first `holder_count` holders.
+  /// Sums `get_weight(partition id)` per node over the first `max_count` holders.
   template <class Weight>
-  std::vector<double> sum_by_node(size_t holder_count, Weight get_weight) const {
+  std::vector<double> sum_by_node(size_t max_count, Weight get_weight) const {
     std::vector<double> sums(nodes.size());
     for (size_t id = 0; id < partitions.size(); ++id) {
-      for (size_t index = 0; index < std::min(holder_count, partitions[id].holders.size()); ++index) {
+      for (size_t index = 0; index < std::min(max_count, partitions[id].holders.size()); ++index) {
         sums[partitions[id].holders[index].shard.node] += get_weight(id);
       }
     }
@@ -154,6 +156,7 @@ class RoleFixture : public testing::Test {
   std::set<NodeId> impaired_nodes;
   std::set<NodeId> replicating_nodes;
   uint64_t next_incarnation = 1;
+  size_t holder_count = 3;
 };
 
 }  // namespace eagerpipe

@@ -26,7 +26,8 @@ TEST_F(AdmissionTest, PausedBackupLeavesNoLimitBehind) {
   cluster_->start_load();
   simulation_.run_for(1s);
   get_holder(kIngressRole, 1).set_paused(true);
-  ASSERT_TRUE(wait_until([&] { return history_->is_stream_complete(0) && history_->is_stream_complete(1); }));
+  simulation_.run_for(1200ms);
+  ASSERT_TRUE(history_->is_stream_complete(0) && history_->is_stream_complete(1));
   EXPECT_TRUE(wait_for_all_results(500ms));
 }
 

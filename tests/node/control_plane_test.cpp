@@ -21,14 +21,13 @@ TEST_F(ControlPlaneTest, ReplacesASilentNodeAfterTheTimeout) {
 
 TEST_F(ControlPlaneTest, TimeoutFollowsTheRecentGapsBetweenHeartbeats) {
   simulation.run_for(30s);
-  const uint64_t version = get_map().version;
+  const auto has_node_changed = [this, nodes = get_map().nodes] { return get_map().nodes != nodes; };
   for (const Duration pause : {350ms, 700ms, 1100ms}) {
     get_process("ingress-1").pause();
-    simulation.run_for(pause);
+    EXPECT_FALSE(simulation.run_until(has_node_changed, pause));
     get_process("ingress-1").resume();
-    simulation.run_for(1s);
+    EXPECT_FALSE(simulation.run_until(has_node_changed, 1s));
   }
-  EXPECT_EQ(get_map().version, version);
   get_process("ingress-0").crash();
   EXPECT_TRUE(simulation.run_until([this] { return is_first_ingress_replaced(); }, 900ms));
 }
@@ -178,7 +177,7 @@ TEST_F(ControlPlaneTest, RefusesAnotherNodeProtocolVersionByName) {
     simulation.run_for(1s);
   };
   send_hello(1);
-  EXPECT_THAT(handler.message, testing::HasSubstr("sink-0 has node protocol version 1, and this controller has 3"));
+  EXPECT_THAT(handler.message, testing::HasSubstr("sink-0 has node protocol version 1, and this controller has 4"));
   EXPECT_EQ(get_map().nodes.size(), 4);
   send_hello(kNodeProtocolVersion);
   ASSERT_EQ(get_map().nodes.size(), 5);

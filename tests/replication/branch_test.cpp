@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
+#include "routing/epoch.h"
 #include "tests/replication/log_cluster.h"
 
 namespace eagerpipe {
@@ -236,7 +237,7 @@ TEST_F(BranchTest, BranchThatTwoDisksHaveContinuesUnderAnOlderMap) {
   backup.images = current.images;
   backup.expected_partitions = current.expected_partitions;
   // As after a restore of etcd, whose leader skips the epochs that may have been used.
-  backup.assignments[0].epoch += 1000;
+  backup.assignments[0].epoch += 1000 * kTermsPerEpoch;
   cluster_.restore_backup(backup);
   start_nodes();
   run_controller();

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
+#include "routing/epoch.h"
 #include "storage/scrubber.h"
 #include "tests/replication/log_cluster.h"
 
@@ -632,7 +633,8 @@ TEST_F(CopySafetyTest, PartlyDroppedCopyIsNotTakenForASecondLostDisk) {
   ASSERT_EQ(cluster_.get_process(1).log->get_status()["incomplete_partition_count"], 1);
 
   const Holder backup = cluster_.get_assignment(0).holders[1];
-  cluster_.add_retired_holder(0, {backup.shard, backup.incarnation, cluster_.get_assignment(0).epoch});
+  cluster_.add_retired_holder(0,
+                              {backup.shard, backup.incarnation, get_next_epoch(cluster_.get_assignment(0).epoch) - 1});
   cluster_.assign(0, {cluster_.make_holder(0), cluster_.make_holder(1, HolderState::kBackfilling)});
   lose_disk(0);
   cluster_.publish_map();
@@ -776,7 +778,7 @@ TEST_F(CopySafetyTest, CopyOfAnEpochAfterARestoredMapLeavesEmptyHoldersActive) {
   for (const NodeId node : {2, 3}) {
     cluster_.stop_node(node, false);
   }
-  cluster_.set_epoch(0, restored_epoch + 10);
+  cluster_.set_epoch(0, restored_epoch + 10 * kTermsPerEpoch);
   cluster_.publish_map();
   simulation_.run_for(200ms);
   write_and_commit({.payload_bytes = 100});

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "controller/holder_changes.h"
+#include "routing/epoch.h"
 #include "storage/segment_format.h"
 #include "tests/storage/test_payload.h"
 
@@ -20,8 +22,9 @@ LogProcess::LogProcess(SimulatedProcess& process, DiskImage& image, uint64_t lim
   transport.listen(process.get_endpoint(kTcpPort), [](Service, const std::string&) { return PeerIdentity{}; });
 }
 
-LogCluster::LogCluster(uint64_t seed, size_t node_count, size_t partition_count, uint64_t limit_bytes)
-    : simulation_(seed), limit_bytes_(limit_bytes), nodes_(node_count) {
+LogCluster::LogCluster(uint64_t seed, size_t node_count, size_t partition_count, uint64_t limit_bytes,
+                       size_t holder_count)
+    : simulation_(seed), limit_bytes_(limit_bytes), holder_count_(holder_count), nodes_(node_count) {
   map_.nodes.resize(node_count);
   map_.ingress_partitions.resize(partition_count);
   for (size_t node = 0; node < node_count; ++node) {
@@ -29,6 +32,10 @@ LogCluster::LogCluster(uint64_t seed, size_t node_count, size_t partition_count,
   }
   for (size_t partition = 0; partition < partition_count; ++partition) {
     assign(partition, {make_holder(partition % node_count), make_holder((partition + 1) % node_count)});
+    for (size_t index = 2; index < holder_count; ++index) {
+      map_.ingress_partitions[partition].standbys.push_back(
+          make_holder((partition + index) % node_count, HolderState::kBackfilling));
+    }
   }
   publish_map();
   EXPECT_TRUE(wait_until_fully_replicated());
@@ -120,13 +127,23 @@ Holder LogCluster::make_holder(NodeId node, HolderState state) const {
 
 void LogCluster::assign(PartitionId partition, Holders holders, PartitionState state) {
   PartitionInfo& assignment = map_.ingress_partitions[partition];
-  ++assignment.epoch;
+  assignment.is_appointed =
+      is_branch_new_ || assignment.state != PartitionState::kActive || assignment.holders[0] != holders[0];
+  assignment.epoch = get_next_epoch(assignment.epoch);
   assignment.state = state;
   assignment.holders = std::move(holders);
 }
 
+void LogCluster::change_holders(PartitionId partition, Holders holders) {
+  PartitionInfo& assignment = map_.ingress_partitions[partition];
+  const PartitionInfo before = assignment;
+  assignment.holders = std::move(holders);
+  finish_holder_change(before, assignment);
+}
+
 void LogCluster::publish_map(Duration max_delay) {
   ++map_.version;
+  is_branch_new_ = false;
   const auto map = std::make_shared<const ClusterMap>(map_);
   for (size_t node = 0; node < nodes_.size(); ++node) {
     const Duration delay(simulation_.generate_random(max_delay.count()));
@@ -145,6 +162,7 @@ void LogCluster::deliver_map(NodeId node) {
 
 RoleView LogCluster::observe_nodes() {
   RoleView view{kIngressRole, map_.nodes, std::vector<NodeObservation>(nodes_.size())};
+  view.holder_count = holder_count_;
   for (size_t id = 0; id < nodes_.size(); ++id) {
     Node& node = nodes_[id];
     map_.nodes[id].state = is_running(id) && !node.is_silent ? NodeState::kUp : NodeState::kDown;
@@ -186,10 +204,11 @@ bool LogCluster::is_fully_replicated() {
     const PartitionInfo& assignment = get_assignment(partition);
     const Holders& holders = assignment.holders;
     const bool is_replicated =
-        assignment.state == PartitionState::kActive && holders.size() == 2 &&
+        assignment.state == PartitionState::kActive && holders.size() == 2 && assignment.retired_holders.empty() &&
+        std::ranges::all_of(assignment.standbys, [this](const Holder& standby) { return is_acting(standby); }) &&
         std::ranges::all_of(holders, [&](const Holder& holder) { return is_complete(holder) && is_acting(holder); });
     if (!is_replicated || !get_client(holders[0].shard.node).get_partitions().contains(partition) ||
-        get_process(holders[0].shard.node).log->get_epoch(partition) != assignment.epoch) {
+        !is_term_of_epoch(get_process(holders[0].shard.node).log->get_epoch(partition), assignment.epoch)) {
       return false;
     }
   }

@@ -34,9 +34,9 @@ class LogCluster {
     std::map<PartitionId, LogModel::Partition> expected_partitions;
   };
 
-  /// Partition p starts on nodes p and p + 1, modulo `node_count`.
+  /// Partition p starts on the `holder_count` nodes from p on, modulo `node_count`.
   LogCluster(uint64_t seed, size_t node_count, size_t partition_count,
-             uint64_t limit_bytes = LogSettings::kMinShardLimitBytes);
+             uint64_t limit_bytes = LogSettings::kMinShardLimitBytes, size_t holder_count = 2);
 
   Simulation& get_simulation() { return simulation_; }
   LogModel& get_model() { return model_; }
@@ -62,8 +62,10 @@ class LogCluster {
   const PartitionInfo& get_assignment(PartitionId partition) const { return map_.ingress_partitions[partition]; }
   NodeInfo& get_node_info(NodeId node) { return map_.nodes[node]; }
   Holder make_holder(NodeId node, HolderState state = HolderState::kComplete) const;
-  /// Starts a new epoch, which the nodes learn of with publish_map.
+  /// Starts a new epoch, which the nodes learn of with publish_map. It appoints a primary that is new.
   void assign(PartitionId partition, Holders holders, PartitionState state = PartitionState::kActive);
+  /// Like `assign`, but retires the former holders and leaves the primary to an election, as a planned move does.
+  void change_holders(PartitionId partition, Holders holders);
   void add_retired_holder(PartitionId partition, const RetiredHolder& holder) {
     map_.ingress_partitions[partition].retired_holders.push_back(holder);
   }
@@ -73,6 +75,7 @@ class LogCluster {
     PartitionInfo& assignment = map_.ingress_partitions[partition];
     assignment.parent_branch_id = std::exchange(assignment.branch_id, assignment.epoch);
     assignment.index_offset = index_offset;
+    is_branch_new_ = true;
   }
   /// Each running node gets the map after its own random delay.
   void publish_map(Duration max_delay = 1ms);
@@ -90,7 +93,7 @@ class LogCluster {
   bool run_controller_until(const std::function<bool()>& condition, Duration timeout = 30s);
   /// As `cluster recover`.
   std::vector<AcceptedLoss> accept_losses();
-  /// Every partition is acquired, and has two complete holders that run.
+  /// Every partition is acquired, two of its holders are complete, and all run.
   bool is_fully_replicated();
   bool wait_until_fully_replicated() {
     return run_controller_until([this] { return is_fully_replicated(); });
@@ -113,6 +116,9 @@ class LogCluster {
 
   Simulation simulation_;
   const uint64_t limit_bytes_;
+  const size_t holder_count_;
+  /// The assignments of the next map appoint their primaries.
+  bool is_branch_new_ = false;
   LogModel model_;
   ClusterMap map_;
   std::deque<Node> nodes_;

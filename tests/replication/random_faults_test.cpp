@@ -11,10 +11,16 @@ namespace {
 
 constexpr size_t kPartitionCount = 6;
 
+/// Four holders need the odd seeds' four nodes.
+size_t get_holder_count(uint64_t seed) {
+  return seed % 8 == 6 ? 2 : seed % 8 == 7 ? 4 : 3;
+}
+
 class FaultSchedule {
  public:
   explicit FaultSchedule(uint64_t seed)
-      : cluster_(seed, 3 + seed % 2, kPartitionCount), release_percent_(1 + seed % 3 * 8) {}
+      : cluster_(seed, 3 + seed % 2, kPartitionCount, LogSettings::kMinShardLimitBytes, get_holder_count(seed)),
+        release_percent_(1 + seed % 3 * 8) {}
 
   /// Returns the committed bytes.
   uint64_t run() {
@@ -24,14 +30,17 @@ class FaultSchedule {
         inject_fault(draw(cluster_.get_node_count()));
       }
       if (step % 10 == 0) {
-        cluster_.run_controller();
+        if (simulation_.get_time() >= controller_return_time_) {
+          cluster_.run_controller();
+        }
         restart_nodes(30);
         for (size_t partition = 0; partition < kPartitionCount; ++partition) {
           EXPECT_NE(cluster_.get_assignment(partition).state, PartitionState::kLost) << "partition " << partition;
         }
         renew_failure_budget();
       }
-      simulation_.run_for(Duration(draw(4'000'000)));
+      // Elections start after half a second, so time passes faster while a node is silent.
+      simulation_.run_for(Duration(draw(silence_count_ > 0 ? 20'000'000 : 4'000'000)));
     }
     check_recovery();
     return cluster_.get_model().committed_bytes;
@@ -65,7 +74,7 @@ class FaultSchedule {
     if (!cluster_.is_running(node)) {
       return;
     }
-    switch (draw(14)) {
+    switch (draw(19)) {
       case 0:
         cluster_.stop_node(node, draw(2) == 0);
         break;
@@ -93,6 +102,17 @@ class FaultSchedule {
       case 10:
         damage_payloads(node);
         break;
+      case 11:
+      case 12:
+        pause_node(node);
+        break;
+      case 13:
+      case 14:
+        separate_nodes(node, draw(cluster_.get_node_count()));
+        break;
+      case 15:
+        controller_return_time_ = simulation_.get_time() + Duration(draw(4'000'000'000));
+        break;
       default:
         change_holders(draw(kPartitionCount), node);
     }
@@ -104,6 +124,31 @@ class FaultSchedule {
         cluster_.stop_node(node, true);
       }
     }
+  }
+
+  /// The controller does not notice these two faults, so only the holders react.
+  void pause_node(NodeId node) {
+    SimulatedProcess& process = cluster_.get_process(node).process;
+    process.pause();
+    end_silence_later([&process] { process.resume(); });
+  }
+
+  void separate_nodes(NodeId first, NodeId second) {
+    const auto set_partitioned = [=, this](bool is_partitioned) {
+      simulation_.get_fabric().set_partitioned(LogCluster::get_host_name(first), LogCluster::get_host_name(second),
+                                               is_partitioned);
+    };
+    set_partitioned(true);
+    end_silence_later([=] { set_partitioned(false); });
+  }
+
+  void end_silence_later(std::function<void()> end_silence) {
+    ++silence_count_;
+    simulation_.schedule_at(simulation_.get_time() + Duration(draw(1'500'000'000)),
+                            [this, end_silence = std::move(end_silence)] {
+                              --silence_count_;
+                              end_silence();
+                            });
   }
 
   /// A false suspicion, which must not count against the failure budget.
@@ -171,7 +216,7 @@ class FaultSchedule {
     } else {
       holders.push_back(cluster_.make_holder(node, HolderState::kBackfilling));
     }
-    cluster_.assign(partition, holders);
+    cluster_.change_holders(partition, holders);
     cluster_.publish_map(50ms);
   }
 
@@ -187,6 +232,7 @@ class FaultSchedule {
 
   /// Requires that every partition takes a release, and then that each holder alone has every live entry.
   void check_recovery() {
+    ASSERT_TRUE(simulation_.run_until([this] { return silence_count_ == 0; }, 10s));
     impair_node(kNoNode);
     excuse_failed_reads();
     if (node_with_latent_damage_ && cluster_.is_running(*node_with_latent_damage_)) {
@@ -225,13 +271,16 @@ class FaultSchedule {
   const uint64_t release_percent_;
   std::map<NodeId, DiskImage> old_images_;
   bool has_failed_disk_ = false;
+  TimePoint controller_return_time_;
+  /// The pauses and network partitions that have not ended.
+  size_t silence_count_ = 0;
   std::optional<NodeId> node_with_latent_damage_;
   uint64_t excused_read_count_ = 0;
 };
 
 uint64_t get_seed_count() {
   const char* text = std::getenv("EAGERPIPE_SEED_COUNT");
-  return text != nullptr ? std::stoull(text) : 12;
+  return text != nullptr ? std::stoull(text) : 16;
 }
 
 class RandomFaultsTest : public testing::TestWithParam<uint64_t> {};

@@ -220,7 +220,7 @@ TEST_F(ReplicationTest, CorruptCopyIsReportedAndRestored) {
   cluster_.get_client(0).read_entries(0);
   ASSERT_TRUE(cluster_.wait_until_committed());
   EXPECT_EQ(std::exchange(model_.failed_read_count, 0), 1U);
-  EXPECT_THAT(cluster_.get_report(0).corrupt_copies, ElementsAre(Field(&CorruptCopy::partition, 0)));
+  EXPECT_THAT(cluster_.get_report(0).corrupt_copies, ElementsAre(Field(&PartitionTerm::partition, 0)));
   cluster_.assign(0, {cluster_.make_holder(1), cluster_.make_holder(0, HolderState::kBackfilling)});
   cluster_.publish_map();
   check_backup(0);

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "routing/epoch.h"
 #include "tests/replication/log_cluster.h"
 
 namespace eagerpipe {
@@ -123,7 +124,7 @@ void run_restore_space_scenario(double suffix_fraction) {
   // This keeps the backfill unfinished. Node 0 is the only damaged node.
   ASSERT_TRUE(test.cluster.damage_payload(0, 1));
   test.cluster.assign(0, {test.cluster.make_holder(0), test.cluster.make_holder(3, HolderState::kBackfilling)});
-  test.cluster.add_retired_holder(0, {{1, 0}, 1, 1});
+  test.cluster.add_retired_holder(0, {{1, 0}, 1, 2 * kTermsPerEpoch - 1});
   test.cluster.publish_map();
   test.simulation.run_for(200ms);
   test.fill_partition(0, suffix_fraction);

@@ -200,6 +200,14 @@ TEST_P(RestartedHolderTest, UnreachableHolderIsReportedBeforeTheNextFailure) {
   restart_holder(false);
   const nlohmann::json status = execute_request("status").body;
   EXPECT_FALSE(is_status_healthy(status));
+  EXPECT_TRUE(status.at("impaired_nodes").contains(GetParam() + "-1")) << status;
+}
+
+TEST_P(RestartedHolderTest, UnreachableHolderIsReportedWithoutStandbys) {
+  schedule_.holder_count = 2;
+  restart_holder(false);
+  const nlohmann::json status = execute_request("status").body;
+  EXPECT_FALSE(is_status_healthy(status));
   EXPECT_NE(status.at("problems").dump().find("node " + GetParam() + "-1 can hold no partition"), std::string::npos)
       << status;
 }

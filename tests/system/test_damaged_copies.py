@@ -13,12 +13,12 @@ CONFIG = "[cluster]\npartition_count = 1\n"
 
 
 def store_results(cluster: Cluster, capture: Path) -> tuple[list[dict[str, Any]], list[str]]:
-    """Returns the events of about ten results, and the names of their holders."""
+    """Returns the events of about ten results, and the names of the holders that store them."""
     cluster.run("send", "--chunk-bytes", 200_000, capture)
     events = cluster.read_results(1)
     cluster_map = cluster.request("controller-0", "/map")
     holders = cluster_map["sink_partitions"][0]["holders"]
-    return events, [cluster_map["nodes"][holder["node"]]["name"] for holder in holders]
+    return events, [cluster_map["nodes"][holder["node"]]["name"] for holder in holders if holder["state"] != "standby"]
 
 
 def find_unique_names(events: list[dict[str, Any]]) -> list[tuple[int, bytes]]:

@@ -77,17 +77,18 @@ def test_streams_open_and_survive_a_stage_failure_without_etcd(start_cluster, ca
     assert group_by_stream(cluster.read_results(len(captures))) == get_expected(captures)
 
 
-def test_losing_both_holders_stops_only_their_streams_and_says_why(start_cluster, captures):
-    cluster = start_cluster(CONFIG)
+def test_losing_two_holders_stops_only_their_streams_and_says_why(start_cluster, captures):
+    cluster = start_cluster(CONFIG + "[nodes]\ningress.count = 4\n")
     tap = start_slow_tap(cluster, captures)
     cluster_map = cluster.request("ingress-2", "/map")
-    survivor = [node["name"] for node in cluster_map["nodes"]].index("ingress-2")
+    lost_nodes = {
+        index for index, node in enumerate(cluster_map["nodes"]) if node["name"] in ("ingress-0", "ingress-1")
+    }
     lost_names = {
         stream["name"]
         for stream in list_streams(cluster)
-        if all(
-            holder["node"] != survivor for holder in cluster_map["ingress_partitions"][stream["partition"]]["holders"]
-        )
+        if lost_nodes
+        <= {holder["node"] for holder in cluster_map["ingress_partitions"][stream["partition"]]["holders"]}
     }
     assert 0 < len(lost_names) < len(captures)
 

@@ -1,0 +1,292 @@
+#include "replication/election.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "replication/release_set.h"
+#include "routing/epoch.h"
+
+namespace eagerpipe::replication {
+namespace {
+
+/// The backup campaigns after this many ticks without a message from the primary. Each later holder waits
+/// kTimeoutTicksPerHolder longer, so that the one with the payloads usually wins unopposed.
+constexpr uint32_t kElectionTimeoutTicks = 5;
+constexpr uint32_t kTimeoutTicksPerHolder = 2;
+/// Clients find the primary in the map. If the controller has not named an election's winner after this many ticks, it
+/// is probably unavailable, so the map's first holder takes the partition back.
+constexpr uint32_t kReclaimTicks = 10;
+
+}  // namespace
+
+Election::Election(const ShardContext& context, LogStore& store, StepQueue& steps, PartitionTable table,
+                   Primary& primary, Follower& follower, Restorer& restorer, RestoreSource& source)
+    : context_(context),
+      store_(store),
+      steps_(steps),
+      table_(table),
+      primary_(primary),
+      follower_(follower),
+      restorer_(restorer),
+      source_(source),
+      partitions_((context.map.get().*table).size()),
+      retry_task_(context.loop, [this] { retry_waiting_messages(); }),
+      continue_task_(context.loop, [this] { continue_candidacies(); }) {
+  primary.set_promise_handler(*this);
+  follower.set_vote_handler(*this);
+}
+
+Election::Membership Election::find_membership(const PartitionInfo& assignment) const {
+  if (const Holder* holder = assignment.find_holder(context_.id); holder != nullptr) {
+    return holder->incarnation == context_.incarnation ? Membership::kHolder : Membership::kNone;
+  }
+  const auto retired = std::ranges::find(assignment.retired_holders, context_.id, &RetiredHolder::shard);
+  const bool is_retired = retired != assignment.retired_holders.end() && retired->incarnation == context_.incarnation;
+  return is_retired ? Membership::kRetired : Membership::kNone;
+}
+
+void Election::apply_assignment(PartitionId partition, bool may_vote) {
+  const PartitionInfo& assignment = get_assignment(partition);
+  Partition& state = partitions_[partition];
+  const Membership membership = may_vote ? find_membership(assignment) : Membership::kNone;
+  if (state.epoch == assignment.epoch && state.membership == membership) {
+    return;
+  }
+  end_candidacy(partition);
+  follower_.stop_following(partition, false);
+  source_.end_election_offer(partition);
+  state = {.epoch = assignment.epoch,
+           .membership = membership,
+           .promised_term = state.promised_term,
+           .promised_shard = state.promised_shard,
+           .rival_term = state.rival_term,
+           .highest_term = state.highest_term};
+  const bool is_first = membership == Membership::kHolder && is_first_holder(partition);
+  if (!is_first) {
+    primary_.stop_leading(partition);
+  }
+  if (membership == Membership::kNone) {
+    // The controller may compare this copy or unlist it, so no earlier primary may count on this shard again.
+    promise_term(partition, std::max(state.promised_term, assignment.epoch), {});
+  } else if (is_first && !assignment.is_appointed) {
+    start_candidacy(partition, false);
+  } else if (const PartitionCopy& copy = store_.get_partition(partition); is_first) {
+    if (copy.header.gap.is_empty() && !find_needed_absent_entry(copy) && state.promised_term <= assignment.epoch) {
+      promise_term(partition, assignment.epoch, context_.id);
+      state.has_primary = true;
+      primary_.start_term(partition, assignment.epoch, {});
+    } else {
+      primary_.stop_leading(partition);
+      block_election(partition, "the appointed copy is not complete");
+    }
+  }
+}
+
+void Election::retry_waiting_messages() {
+  for (const auto& [key, waiting] : std::exchange(waiting_prepares_, {})) {
+    on_prepare(*waiting.link, waiting.prepare);
+  }
+  follower_.retry_waiting_manifests();
+}
+
+void Election::on_link_lost(const PrimaryLink& link) {
+  std::erase_if(waiting_prepares_, [&](const auto& waiting) { return waiting.second.link == &link; });
+}
+
+VoteHandler::Verdict Election::judge_term(const PrimaryLink& link, PartitionId partition, uint32_t term) const {
+  const Partition& state = partitions_[partition];
+  if (term >= get_next_epoch(state.epoch)) {
+    return Verdict::kWait;
+  }
+  const PartitionInfo& assignment = get_assignment(partition);
+  if (term < state.epoch || assignment.epoch != state.epoch || state.membership == Membership::kNone) {
+    return Verdict::kIgnore;
+  }
+  const auto holders = assignment.list_holders();
+  const size_t owner_index = (term - state.epoch) % kMaxHolderCount;
+  const bool is_owner = owner_index < holders.size() && holders[owner_index].shard == link.get_primary().primary &&
+                        holders[owner_index].incarnation == link.get_primary().primary_incarnation;
+  return is_owner ? Verdict::kAccept : Verdict::kIgnore;
+}
+
+void Election::on_prepare(PrimaryLink& link, const Prepare& prepare) {
+  const PartitionId partition = prepare.partition;
+  const ShardId candidate = link.get_primary().primary;
+  Partition& state = partitions_[partition];
+  const Verdict verdict = judge_term(link, partition, prepare.term);
+  if (verdict == Verdict::kIgnore) {
+    return;
+  }
+  if (verdict == Verdict::kAccept) {
+    const auto own = candidacies_.find(partition);
+    const bool is_outbid =
+        prepare.term < state.promised_term || (own != candidacies_.end() && prepare.term < own->second.term);
+    if (is_outbid || (state.protects_primary() && candidate != state.promised_shard && !prepare.is_handover)) {
+      return refuse_term(link, partition, prepare.term);
+    }
+  }
+  if (verdict == Verdict::kWait || !try_step_down(partition)) {
+    waiting_prepares_[{partition, candidate}] = {&link, prepare};
+    return;
+  }
+  if (prepare.term > state.promised_term) {
+    end_candidacy(partition);
+    promise_term(partition, prepare.term, candidate);
+  } else if (state.has_primary) {
+    return;
+  }
+  state.silent_tick_count = 0;
+  if (prepare.offer_round == 0) {
+    link.send_promise(describe_copy(partition));
+  } else {
+    state.is_offering = true;
+    source_.offer_to_candidate(partition, prepare.term, prepare.offer_round,
+                               *get_assignment(partition).find_holder(candidate));
+  }
+}
+
+VoteHandler::Verdict Election::judge_primary(PrimaryLink& link, PartitionId partition, uint32_t term) {
+  Partition& state = partitions_[partition];
+  if (const Verdict verdict = judge_term(link, partition, term); verdict != Verdict::kAccept) {
+    return verdict;
+  }
+  if (term < state.promised_term || state.membership != Membership::kHolder) {
+    refuse_term(link, partition, term);
+    return Verdict::kIgnore;
+  }
+  if (!try_step_down(partition)) {
+    return Verdict::kWait;
+  }
+  end_candidacy(partition);
+  if (term > state.promised_term || !state.promised_shard.is_valid()) {
+    promise_term(partition, term, link.get_primary().primary);
+  }
+  source_.end_election_offer(partition);
+  state.has_primary = true;
+  state.is_offering = state.is_blocked = false;
+  state.silent_tick_count = state.leaderless_tick_count = 0;
+  return Verdict::kAccept;
+}
+
+bool Election::is_promised_term(PartitionId partition, uint32_t term) const {
+  return partitions_[partition].promised_term == term && partitions_[partition].promised_shard.is_valid();
+}
+
+void Election::promise_term(PartitionId partition, uint32_t term, ShardId shard) {
+  Partition& state = partitions_[partition];
+  EAGERPIPE_CHECK(term >= state.promised_term && (shard == context_.id || !primary_.is_leading(partition)));
+  const bool is_new_shard = shard != state.promised_shard;
+  follower_.stop_following(partition, is_new_shard);
+  source_.end_election_offer(partition);
+  state.rival_term = is_new_shard ? state.promised_term : state.rival_term;
+  state.promised_term = term;
+  state.promised_shard = shard;
+  state.has_primary = state.is_offering = false;
+  state.deposed_tick_count = 0;
+}
+
+bool Election::try_step_down(PartitionId partition) {
+  Partition& state = partitions_[partition];
+  if (!primary_.is_leading(partition)) {
+    return true;
+  }
+  state.has_primary = false;
+  state.silent_tick_count = 0;
+  end_candidacy(partition);
+  if (!primary_.is_acquired(partition)) {
+    primary_.stop_leading(partition);
+    return true;
+  }
+  primary_.suspend_term(partition);
+  if (!std::exchange(state.is_step_down_queued, true)) {
+    steps_.add_step([this, partition, &state](int64_t& budget) {
+      if (std::exchange(state.is_step_down_queued, false)) {
+        budget -= StepQueue::kEntryChangeCost * static_cast<int64_t>(store_.get_partition(partition).get_entry_count());
+        primary_.stop_leading(partition);
+      }
+      retry_task_.schedule();
+      return StepQueue::Result::kDone;
+    });
+  }
+  return false;
+}
+
+void Election::refuse_term(PrimaryLink& link, PartitionId partition, uint32_t term) {
+  const Partition& state = partitions_[partition];
+  const auto own = candidacies_.find(partition);
+  link.send_refusal({partition, term, own != candidacies_.end() ? own->second.term : state.promised_term,
+                     state.protects_primary() ? state.promised_term : 0});
+}
+
+Promise Election::describe_copy(PartitionId partition) const {
+  const Partition& state = partitions_[partition];
+  const CopyHeader& header = store_.get_partition(partition).header;
+  return {.partition = partition,
+          .term = state.promised_term,
+          .rival_term = state.rival_term,
+          .copy_term = header.epoch,
+          .last_index = header.last_index,
+          .committed_index = header.committed_index,
+          .gap = header.gap,
+          .branch_id = header.branches.empty() ? 0 : header.branches.back().id};
+}
+
+void Election::run_tick() {
+  const absl::flat_hash_set<ShardId> heard_shards = follower_.list_heard_shards();
+  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+    const Partition& state = partitions_[partition];
+    if (state.membership != Membership::kNone && state.epoch == get_assignment(partition).epoch) {
+      watch_primary(partition, heard_shards);
+    }
+  }
+}
+
+void Election::watch_primary(PartitionId partition, const absl::flat_hash_set<ShardId>& heard_shards) {
+  Partition& state = partitions_[partition];
+  if (state.has_primary && state.promised_shard == context_.id) {
+    return;
+  }
+  const bool is_promised_shard_heard = heard_shards.contains(state.promised_shard);
+  const bool is_heard = state.has_primary && is_promised_shard_heard;
+  state.silent_tick_count = is_heard ? 0 : state.silent_tick_count + 1;
+  state.leaderless_tick_count = is_heard ? 0 : state.leaderless_tick_count + 1;
+  if (const auto candidacy = candidacies_.find(partition); candidacy != candidacies_.end()) {
+    return is_heard && !candidacy->second.is_handover ? end_candidacy(partition)
+                                                      : watch_candidacy(partition, candidacy->second);
+  }
+  if (state.membership != Membership::kHolder || state.is_blocked) {
+    return;
+  }
+  if (is_heard) {
+    if (is_first_holder(partition) && ++state.deposed_tick_count >= kReclaimTicks &&
+        !store_.get_partition(partition).has_holes()) {
+      start_candidacy(partition, true);
+    }
+    return;
+  }
+  // The first holder of a new epoch, and a candidate that runs, may need new links or large manifests before they lead.
+  const bool is_primary_due = state.promised_term < state.epoch || is_promised_shard_heard;
+  const uint32_t timeout_ticks = is_primary_due ? kProgressTimeoutTicks : kElectionTimeoutTicks;
+  if (state.silent_tick_count >= timeout_ticks) {
+    const auto holders = get_assignment(partition).list_holders();
+    const size_t index = std::ranges::find(holders, context_.id, &Holder::shard) - holders.begin();
+    if (state.silent_tick_count >= timeout_ticks + (std::max<size_t>(index, 1) - 1) * kTimeoutTicksPerHolder) {
+      start_candidacy(partition, false);
+    }
+  }
+}
+
+void Election::add_to_report(LogReport& report) const {
+  for (size_t id = 0; id < partitions_.size(); ++id) {
+    const Partition& state = partitions_[id];
+    const auto partition = static_cast<PartitionId>(id);
+    if (state.has_primary && state.promised_shard == context_.id && !is_first_holder(partition)) {
+      report.won_elections.push_back({partition, state.promised_term});
+    } else if ((state.is_blocked || state.leaderless_tick_count >= kProgressTimeoutTicks) &&
+               is_first_holder(partition)) {
+      report.blocked_elections.push_back({partition, state.epoch});
+    }
+  }
+}
+
+}  // namespace eagerpipe::replication
