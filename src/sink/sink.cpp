@@ -302,11 +302,14 @@ void Sink::on_log_writable() {
     release_when_writable(partition, kMaxReleaseCount / kMaxConsecutiveBlockedWrites);
     return is_writable;
   });
-  unwritable_routes_.drain_while_ready(kMaxConsecutiveBlockedWrites, [this](SinkRoute& route) {
-    const bool is_writable = log_.is_writable(route.get_partition());
-    route.advance();
-    return is_writable;
-  });
+  // A fence is small, and its route is replaced if it waits for a round of all other routes' results.
+  for (WaitList<SinkRoute>* routes : {&attaching_routes_, &unwritable_routes_}) {
+    routes->drain_while_ready(kMaxConsecutiveBlockedWrites, [this](SinkRoute& route) {
+      const bool is_writable = log_.is_writable(route.get_partition());
+      route.advance();
+      return is_writable;
+    });
+  }
 }
 
 void Sink::on_leadership_proved(PartitionId id, TimePoint request_time) {
@@ -330,6 +333,7 @@ void Sink::drop_isolated_partitions() {
 
 void Sink::run_maintenance() {
   // This reaches the routes behind those that wait for a slow holder.
+  advance_routes(attaching_routes_);
   advance_routes(unwritable_routes_);
   resumption_count_ = 0;
   // Those that get space go last, so that all take turns.

@@ -32,6 +32,7 @@ class Sink final : public Role, LogHandler {
 
   // Each of these leads to SinkRoute::advance.
   void retry_when_writable(SinkRoute& route) { unwritable_routes_.push(route); }
+  void attach_when_writable(SinkRoute& route) { attaching_routes_.push(route); }
   void retry_later(SinkRoute& route) { waiting_routes_.push(route); }
   void report_later(SinkRoute& route);
   /// How long a subscription collects new results after it has sent some.
@@ -97,6 +98,7 @@ class Sink final : public Role, LogHandler {
   AcceptedLinks route_links_;
   WaitList<ResultPartition> due_partitions_;
   WaitList<ResultPartition> unwritable_partitions_;
+  WaitList<SinkRoute> attaching_routes_;
   WaitList<SinkRoute> unwritable_routes_;
   WaitList<SinkRoute> waiting_routes_;
   WaitList<SinkRoute> reporting_routes_;

@@ -127,7 +127,7 @@ bool SinkRoute::attach() {
   if (fence_index_ == 0) {
     // A periodic retry alone would always find the log taken by the routes that wait in this queue.
     if (!sink_.get_log().is_writable(partition_id_)) {
-      sink_.retry_when_writable(*this);
+      sink_.attach_when_writable(*this);
     }
     return retry_attach("the sink's log is not writable");
   }
