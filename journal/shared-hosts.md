@@ -51,6 +51,22 @@ The peer is found by an abstract Unix socket whose name derives from the cluster
 change in the transport, and equal labels on different machines simply find nothing and use TCP. Choosing by the map's labels instead would
 have needed an error path for that case. The kernel's user check replaces TLS.
 
+## The topology for 32 cores
+
+`kinsale` for 11 s with direct snapshots, before the partition balancer was restrained. One run at 18.3 Gb/s, which all passed, and two at 22, which all failed.
+
+| Hosts; ingress + reassembly shards each | Core-s/GB at 18.3 | p99: small; elephants | Busiest ingress node, cores per shard | Refused at 22 |
+| --- | --- | --- | --- | --- |
+| 12; 1 + 1 | 6.76 | 32; 57 | 0.64 | 26%, 15% |
+| 9; 1 + 1 | 6.02 | 38; 74 | 0.75 | 10%, 28% |
+| 7; 2 + 1 | 7.03 | 32; 64 | 0.61 | 13%, 58% |
+| 9; 2 + 1 | 7.63 | 35; 65 | 0.54 | 40%, 35% |
+| 5; 2 + 2 | 6.74 | 42; 85 | 0.77 | 13%, 32% |
+
+Ingress costs about 1.7 times as much as reassembly, so two ingress shards per reassembly shard looked right, but each further shard raises the
+cost per byte. The topology has 11 hosts of 1 + 1, between the cheapest layout and the one with the lowest latency. The failures at 22 had thousands of moves,
+and do not rank the layouts.
+
 ## Placement
 
 The earlier rule moves streams off any shard that is 5% above its share. That would undo locality, because the primaries' load is uneven. So a shard
