@@ -24,7 +24,10 @@ would come back as a committed entry whose payload no holder has.
 | --- | --- |
 | A drop record for each such entry | One commit can release 100,000 entries, and a damaged drop record is an unknown loss |
 | Keep the releasing record alive until the others have left | Needs reference counts between records |
-| **At the commit, log the releasing entry again if a released record is in a later segment** | One record, and rarely |
+| **At the commit, log the releasing entry again if a released record follows its record** | One record, and rarely |
+
+The first version did so only for a later segment. But a start applies a committed release as soon as it reads it, so an entry that a restore had inserted
+later in the same segment came back once the releasing entry was released too. A start also writes that record if a crash came before the release.
 
 ## Where the index is
 

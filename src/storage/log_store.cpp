@@ -110,6 +110,12 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
       }
     }
   }
+  // A crash has preceded apply_releases, which would have written these records.
+  for (const EntryPointer& entry : log.late_releasing_entries) {
+    if (partitions_[entry->fields.partition].find_entry(entry->fields.index) == entry) {
+      write_entry_record(*entry);
+    }
+  }
   // The first write excludes the unreadable files, after which only these records show the loss.
   for (size_t partition = 0; log.has_lost_records && partition < partitions_.size(); ++partition) {
     write_partition_record(partition);
@@ -187,8 +193,8 @@ void LogStore::apply_releases(const EntryPointer& entry) {
     last_position = std::max(last_position, released->record_position);
     discard_entry(std::move(released));
   });
-  // A released entry would reappear after a restart if its record stayed in the log longer than the releasing one's.
-  if (get_sequence(last_position) <= get_sequence(entry->record_position)) {
+  // A released entry could reappear after a restart if its record followed the last one of the releasing entry.
+  if (last_position <= entry->record_position) {
     return;
   }
   if (entry->is_live) {

@@ -10,7 +10,7 @@ namespace {
 void ignore_entry(const EntryPointer& /*entry*/) {}
 
 /// A copy of an entry can follow the entry that releases it, so releases are applied again after the last record.
-void apply_committed_releases(PartitionCopy& partition) {
+void apply_committed_releases(PartitionCopy& partition, std::vector<EntryPointer>& late_releasing_entries) {
   std::vector<EntryPointer> releasing_entries;
   for (const auto& [index, entry] : partition.get_entries()) {
     if (index <= partition.header.committed_index && entry->fields.release_count > 0) {
@@ -18,7 +18,12 @@ void apply_committed_releases(PartitionCopy& partition) {
     }
   }
   for (const EntryPointer& entry : releasing_entries) {
-    partition.apply_releases(*entry, ignore_entry);
+    bool is_late = false;
+    partition.apply_releases(
+        *entry, [&](const EntryPointer& released) { is_late |= released->record_position > entry->record_position; });
+    if (is_late) {
+      late_releasing_entries.push_back(entry);
+    }
   }
 }
 
@@ -112,7 +117,7 @@ void RecordReplayer::complete_partitions() {
     if (log_.has_lost_records) {
       partition.header.gap = IndexGap::make_unbounded();
     }
-    apply_committed_releases(partition);
+    apply_committed_releases(partition, log_.late_releasing_entries);
     attach_payloads(partition);
     if (!log_.layout.label.identity.is_known()) {
       for (const auto& [index, entry] : partition.get_entries()) {

@@ -42,6 +42,8 @@ struct RecoveredLog {
   SegmentLayout layout;
   /// Indexed by PartitionId, up to the highest that has a record.
   std::vector<PartitionCopy> partitions;
+  /// Each has released an entry whose record follows its own. Some may be released themselves.
+  std::vector<EntryPointer> late_releasing_entries;
   /// The segments in which synced bytes are damaged, and the last of them, or 0.
   std::set<uint64_t> damaged_sequences;
   uint64_t damaged_sequence = 0;

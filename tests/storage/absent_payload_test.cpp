@@ -161,5 +161,44 @@ TEST_F(AbsentPayloadTest, EntryThatWasCopiedPastItsReleaseDoesNotReappear) {
   EXPECT_THAT(get_indexes(), IsEmpty());
 }
 
+/// Entry 2 is committed and releases entry 1, which arrives after it, as in a restore.
+class LateEntryTest : public AbsentPayloadTest {
+ protected:
+  void SetUp() override {
+    store_->set_header(0, {.epoch = 1, .last_index = 1, .committed_index = 2});
+    write_entry(0, {.key = 2, .releases = {{1, 2}}});
+  }
+
+  void insert_late_entry() {
+    const EntryFields fields{.index = 1, .key = 1, .epoch = 1, .payload_bytes = kPayloadBytes};
+    store_->insert_absent_entry(view_object(fields));
+  }
+
+  void release_second_entry() {
+    write_entry(0, {.key = 3, .releases = {{2, 3}}});
+    commit_all();
+    write_entry(0, {.key = 4});  // Its record logs the commit.
+    ASSERT_TRUE(wait_until_durable());
+  }
+};
+
+TEST_F(LateEntryTest, DoesNotReappearFromTheSegmentOfItsRelease) {
+  insert_late_entry();
+  store_->apply_releases(store_->get_partition(0).find_entry(2));
+  release_second_entry();
+  restart();
+  EXPECT_THAT(get_indexes(), ElementsAre(3, 4));
+}
+
+TEST_F(LateEntryTest, DoesNotReappearAfterAStartHasReleasedIt) {
+  insert_late_entry();
+  ASSERT_TRUE(wait_until_durable());
+  restart();
+  ASSERT_THAT(get_indexes(), ElementsAre(2));
+  release_second_entry();
+  restart();
+  EXPECT_THAT(get_indexes(), ElementsAre(3, 4));
+}
+
 }  // namespace
 }  // namespace eagerpipe
