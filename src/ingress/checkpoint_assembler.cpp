@@ -30,11 +30,22 @@ void CheckpointAssembler::add_part(const SnapshotOffer& offer, const Slice& payl
   part.channel->set_handler(*this);
 }
 
+CheckpointAssembler::MissingPart CheckpointAssembler::find_missing_part() const {
+  for (size_t index = next_index_; index < parts_.size(); ++index) {
+    if (!parts_[index].is_offered) {
+      return {index};
+    }
+    if (parts_[index].channel != nullptr) {
+      return {index, parts_[index].missing_bytes};
+    }
+  }
+  return {parts_.size(), 0};
+}
+
 bool CheckpointAssembler::write_parts(absl::FunctionRef<bool(uint64_t)> is_worth_storing) {
   while (!is_discarded_ && next_index_ < parts_.size()) {
-    const auto end = std::find_if(parts_.begin() + static_cast<ptrdiff_t>(next_index_), parts_.end(),
-                                  [](const Part& part) { return !part.is_offered || part.channel != nullptr; });
-    const auto end_index = static_cast<size_t>(end - parts_.begin());
+    const size_t end_index = find_missing_part().hop_index;
+    const auto end = parts_.begin() + static_cast<ptrdiff_t>(end_index);
     // Small parts wait for the following ones, because each fragment costs a record on every holder.
     if (end != parts_.end() && (!end->is_offered || (end->is_requested && end->channel->peek() == nullptr))) {
       break;

@@ -22,6 +22,12 @@ class CheckpointAssembler final : ReceiverHandler {
     virtual void on_snapshot_input() = 0;
   };
 
+  struct MissingPart {
+    size_t hop_index = 0;
+    /// The maximum until the hop has made its offer.
+    uint64_t byte_count = UINT64_MAX;
+  };
+
   CheckpointAssembler(BufferPool& pool, ReplicatedLog& log, PartitionId partition, size_t hop_count, Handler& handler)
       : pool_(pool), log_(log), partition_(partition), handler_(handler), parts_(hop_count) {}
 
@@ -36,6 +42,8 @@ class CheckpointAssembler final : ReceiverHandler {
 
   /// Every hop has made its offer, and all parts are written unless the checkpoint is discarded.
   bool is_complete() const { return offer_count_ == parts_.size() && (is_discarded_ || next_index_ == parts_.size()); }
+  /// The first part that has not arrived whole. Its `hop_index` is the hop count if there is none.
+  MissingPart find_missing_part() const;
   /// Of a complete checkpoint; null if it is discarded.
   EntryWriter* get_writer() const { return writer_.get(); }
   /// The size of the parts that have been offered.

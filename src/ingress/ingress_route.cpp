@@ -129,12 +129,13 @@ void IngressRoute::send_barrier() {
   const StreamLog& log = stream_.get_log();
   const StoredChunk* previous = log.find_chunk(next_sequence_ - 1);
   const StreamPosition position = previous != nullptr ? previous->get_end_position() : log.get_checkpoint().position;
-  barrier_ =
-      std::make_unique<PendingBarrier>(Checkpoint{position, log.get_pipeline_version()}, is_at_end_of_comparison(),
-                                       CheckpointAssembler(stream_.get_context().pool, stream_.get_ingress().get_log(),
-                                                           log.get_partition(), controller_.get_hops().size(), *this));
-  has_ended_comparison_ |= barrier_->ends_comparison;
   const TimePoint now = stream_.get_context().loop.get_time();
+  barrier_ = std::make_unique<PendingBarrier>(
+      Checkpoint{position, log.get_pipeline_version()}, is_at_end_of_comparison(),
+      CheckpointAssembler(stream_.get_context().pool, stream_.get_ingress().get_log(), log.get_partition(),
+                          controller_.get_hops().size(), *this),
+      SnapshotWatchdog(barrier_duration_ > 0s ? barrier_duration_ : restore_duration_, now));
+  has_ended_comparison_ |= barrier_->ends_comparison;
   barrier_->interval = {now - std::exchange(barrier_time_, now),
                         position.byte_count - log.get_checkpoint().position.byte_count};
   barrier_sequence_ = next_sequence_;
@@ -152,6 +153,8 @@ void IngressRoute::end_section() {
   if (const StreamLog& log = stream_.get_log(); section_ == ChunkBegin::kType) {
     stream_.get_context().tracer->sample_chunk(log.get_id(), log.find_chunk(next_sequence_)->header.chunk,
                                                WaitQueue::kRoute, stream_.get_context().loop.get_time());
+  } else {
+    restore_duration_ = stream_.get_context().loop.get_time() - barrier_time_;
   }
   next_sequence_ = get_begun_count();
   is_after_chunk_ = true;
@@ -374,7 +377,7 @@ bool IngressRoute::is_worth_storing(uint64_t checkpoint_bytes, const StreamPosit
 
 void IngressRoute::log_checkpoint() {
   Checkpoint& checkpoint = barrier_->checkpoint;
-  controller_.get_poison_detector().handle_checkpoint();
+  controller_.handle_complete_barrier();
   barrier_bytes_ = checkpoint.byte_count = barrier_->assembler.get_byte_count();
   barrier_->interval.checkpoint_bytes = checkpoint.byte_count;
   stream_.get_ingress().get_replay_budget().record_checkpoint(barrier_->interval,
@@ -422,6 +425,20 @@ Duration IngressRoute::get_stall_time() {
     record_progress();
   }
   return stream_.get_context().loop.get_time() - progress_time_;
+}
+
+std::optional<ShardId> IngressRoute::find_late_hop() {
+  if (!barrier_) {
+    return std::nullopt;
+  }
+  const CheckpointAssembler::MissingPart part = barrier_->assembler.find_missing_part();
+  // Until the sink has the earlier results, the barrier may wait behind them. An isolated snapshot call can be slow.
+  const bool is_due = part.hop_index + 1 < controller_.get_hops().size() && !WaitListHook<>::is_linked() &&
+                      barrier_->checkpoint.position.next_sequence <= stream_.get_result_count() &&
+                      stream_.get_log().get_record().isolated_stages == 0;
+  return barrier_->watchdog.is_part_late(part, is_due, stream_.get_context().loop.get_time())
+             ? std::optional(controller_.get_hops()[part.hop_index])
+             : std::nullopt;
 }
 
 void IngressRoute::on_reply(MessageType type, ByteView body) {

@@ -6,6 +6,7 @@
 #include "base/containers.h"
 #include "ingress/checkpoint_assembler.h"
 #include "ingress/replay_budget.h"
+#include "ingress/snapshot_watchdog.h"
 #include "ingress/stream_log.h"
 
 namespace eagerpipe {
@@ -58,6 +59,8 @@ class IngressRoute final : public WaitListHook<>,
 
   /// How long the route has had work outstanding without progress.
   Duration get_stall_time();
+  /// Returns the stage's shard whose snapshot arrives far too slowly, if there is one. It is called periodically.
+  std::optional<ShardId> find_late_hop();
 
  private:
   /// A checkpoint in progress.
@@ -65,6 +68,7 @@ class IngressRoute final : public WaitListHook<>,
     Checkpoint checkpoint;
     bool ends_comparison = false;
     CheckpointAssembler assembler;
+    SnapshotWatchdog watchdog;
     ReplayBudget::Interval interval;
     /// When the first stage's offer arrived.
     std::optional<TimePoint> arrival_time;
@@ -127,6 +131,8 @@ class IngressRoute final : public WaitListHook<>,
   TimePoint barrier_time_;
   /// How long the latest checkpoint took to arrive.
   Duration barrier_duration_{};
+  /// From the route's creation until it had sent the restore section.
+  Duration restore_duration_{};
   /// By stage index, the time spent on the chunks after the latest barrier. A replay would take the longest of them.
   std::vector<Duration> stage_times_;
   Duration replay_time_{};

@@ -307,6 +307,10 @@ void RouteController::run_maintenance() {
     handle_reset({.message = fmt::format("the route made no progress for {:.1f} s", to_seconds(stall_time))});
     return;
   }
+  if (const std::optional<ShardId> hop = route_->find_late_hop(); hop && !std::exchange(has_left_late_hop_, true)) {
+    handle_reset({.suspect = *hop, .message = "the snapshot of a hop arrives very slowly"});
+    return;
+  }
   if (state_ == kStreaming && has_old_pipeline() && poison_detector_.has_failing_snapshot()) {
     restart_route();
     return;
@@ -385,6 +389,11 @@ void RouteController::advance() {
   } else if (state_ == kMoving && is_move_complete) {
     finish_move();
   }
+}
+
+void RouteController::handle_complete_barrier() {
+  poison_detector_.handle_checkpoint();
+  has_left_late_hop_ = false;
 }
 
 void RouteController::handle_discarded_checkpoint() {

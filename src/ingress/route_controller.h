@@ -73,6 +73,8 @@ class RouteController {
   void handle_progress(const RouteProgress& progress);
   void record_slow_call();
   void begin_move() { transition(RouteState::kMoving); }
+  /// All hops have delivered their snapshots.
+  void handle_complete_barrier();
   /// The log had no space for a checkpoint, which cancels a move.
   void handle_discarded_checkpoint();
   void await_reset();
@@ -156,6 +158,9 @@ class RouteController {
   bool is_waiting_for_sink_ = false;
   /// The sink has pieces of the next result.
   bool has_partial_result_ = false;
+  /// Since the last complete barrier. It happens only once, because a state that is slow on every path must still get
+  /// its checkpoint.
+  bool has_left_late_hop_ = false;
 
   RouteLagDetector lag_detector_;
   PoisonDetector poison_detector_;

@@ -76,5 +76,51 @@ TEST_F(SnapshotPathTest, StreamLeavesAHopThatCannotReachIngress) {
   EXPECT_LT(to_seconds(history_->get_max_stall()), 1);
 }
 
+TEST_F(SnapshotPathTest, StreamLeavesAHopWithAVerySlowPathToIngress) {
+  start_stream({100, kLargeSnapshotBytes});
+  simulation_.run_for(1s);
+  simulation_.get_fabric().set_pair_rate(get_hop(1).get_name(), get_holder(kIngressRole, 0).get_name(), 0.5);
+  simulation_.run_for(1s);
+  EXPECT_TRUE(wait_for_next_checkpoint());
+  ASSERT_TRUE(wait_for_all_results(300s));
+  EXPECT_LT(to_seconds(history_->get_max_stall()), 10);
+}
+
+TEST_F(SnapshotPathTest, DrainOfAHopWithAVerySlowPathToIngressStallsNoStream) {
+  start_stream({100, kLargeSnapshotBytes});
+  simulation_.run_for(1s);
+  simulation_.get_fabric().set_pair_rate(get_hop(1).get_name(), get_holder(kIngressRole, 0).get_name(), 0.5);
+  ASSERT_EQ(execute_request("drain_node", {{"name", get_hop(0).get_name()}}).status, ExitCode::kSuccess);
+  ASSERT_TRUE(wait_for_all_results(300s));
+  EXPECT_LT(to_seconds(history_->get_max_stall()), 10);
+}
+
+TEST_F(SnapshotPathTest, StateThatIsSlowOnEveryPathGetsItsCheckpoint) {
+  start_stream({100, kLargeSnapshotBytes});
+  simulation_.run_for(1s);
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    if (node.get_role() == "stage1") {
+      simulation_.get_fabric().set_pair_rate(node.get_name(), get_holder(kIngressRole, 0).get_name(), 1.5);
+    }
+  }
+  simulation_.run_for(1s);
+  EXPECT_TRUE(wait_for_next_checkpoint());
+  EXPECT_TRUE(wait_for_all_results(60s));
+}
+
+TEST_F(SnapshotPathTest, PrimaryThatAWholeStageCannotReachIsReplaced) {
+  start_stream({100, 100});
+  simulation_.run_for(1s);
+  const std::string primary = get_holder(kIngressRole, 0).get_name();
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    if (node.get_role() == "stage1") {
+      simulation_.get_fabric().set_partitioned(node.get_name(), primary, true);
+    }
+  }
+  ASSERT_TRUE(wait_until([&] { return get_holder(kIngressRole, 0).get_name() != primary; }, 20s));
+  ASSERT_TRUE(wait_for_all_results(60s));
+  EXPECT_LT(to_seconds(history_->get_max_stall()), 10);
+}
+
 }  // namespace
 }  // namespace eagerpipe::sim
