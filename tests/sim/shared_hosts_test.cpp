@@ -58,10 +58,11 @@ constexpr double kLocalLimit = 0.08;
 TEST_F(SharedHostsTest, LargeStageKeepsEveryStreamOnItsPrimarysHost) {
   remove_throughput_criterion();
   // The acknowledgments and reports for 20 shards are 1 Mb/s at any load, so only the whole load shows a remote stream.
-  run_scenario(R"({"duration_s": 6, "faults": [],
+  run_scenario(R"({"duration_s": 12, "faults": [],
                    "nodes": {"ingress": {"count": 10}, "reassembly": {"count": 10, "worker_count": 2}}})",
                1);
-  EXPECT_LT(compute_remote_fraction({3, 6}), kLocalLimit / 2);
+  // Partitions move in the first seconds, and a stream with a pending chunk follows its new primary only later.
+  EXPECT_LT(compute_remote_fraction({8, 12}), kLocalLimit / 2);
 }
 
 TEST_F(SharedHostsTest, StreamsOverflowFromASlowNodeWithoutOscillationAndReturn) {
