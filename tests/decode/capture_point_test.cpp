@@ -2,6 +2,7 @@
 #include <random>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "stages/reassembly/byte_order.h"
 #include "tests/decode/capture_script.h"
@@ -173,6 +174,14 @@ TEST(Firewall, MayHoldManySegmentsOfAFastSender) {
   ASSERT_EQ(payloads.size(), 2U);
   EXPECT_EQ(payloads[0], payloads[1]);
   EXPECT_EQ(sum_gap_bytes(events), 0U);
+}
+
+// The connection lasts 17 ms, so its two sides do not overlap in time and look like a reuse of the ports.
+TEST(KnownIssue, FirewallSidesWithATimeOffsetRepeatNoEvent) {
+  const Frames inside = make_http_frames();
+  const Frames outside = delay_frames(translate_numbers(inside, kFirewallOffsets[2], 50), 20'000);
+  const Events events = select_events(analyze_capture(encode_pcap(join_frames(inside, outside))), "http");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 3U), "Which is: 6");
 }
 
 TimedFrame add_vlan(TimedFrame frame, uint16_t vlan_id) {

@@ -6,6 +6,20 @@
 namespace eagerpipe::testing {
 namespace {
 
+// Until the timestamps return, each capture equals one with a real pause.
+TEST(KnownIssue, FutureTimestampsBeyondTheJumpBufferEndNoFlow) {
+  // The first run exceeds 2 MiB, and the second 10 s.
+  for (const auto& [packet_count, interval_s] : {std::pair(2000, 0), std::pair(100, 1)}) {
+    PcapBuilder pcap;
+    pcap.add(make_udp_frame("x")).advance(3600);
+    for (int index = 0; index < packet_count; ++index) {
+      pcap.add(make_udp_frame(std::string(1400, 'x'))).advance(interval_s);
+    }
+    const size_t flow_count = reassemble(pcap.advance(-3600).add(make_udp_frame("x")).bytes).flows.size();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow_count, 1), "flow_count");
+  }
+}
+
 TEST(KnownIssue, WriterThatStallsBetweenRecordsSplitsNoFlow) {
   const std::string capture = PcapBuilder().add(make_udp_frame("x")).bytes;
   const auto report = reassemble({{{.time_ns = (kStartSeconds + 100) * 1'000'000'000}, capture},
