@@ -15,7 +15,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 /// Further connections wait in the listener's backlog. It is also the limit of the streams.
-constexpr size_t kMaxConnectionCount = 256;
+constexpr size_t kMaxConnectionCount = SiblingStreams::kMaxStreamCount;
 /// The rest of a closed connection arrives at this rate or faster, with pauses of up to kMaxDrainPause, and within
 /// kMaxDrainTime.
 constexpr double kMinDrainBytesPerS = 16'000;

@@ -2,9 +2,11 @@
 
 #include <mutex>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
+#include "eagerpipe/stream.h"
 #include "tap/live_input.h"
 
 namespace eagerpipe {
@@ -14,6 +16,10 @@ namespace eagerpipe {
 class SiblingStreams {
  public:
   using Inputs = std::vector<std::pair<std::string, LiveInput>>;
+
+  /// The limit of an input's streams, and the longest first name with which all their names are valid.
+  static constexpr size_t kMaxStreamCount = 256;
+  static constexpr size_t kMaxFirstNameBytes = kMaxNameBytes - std::string_view("#256").size();
 
   /// `has_spool` says whether an earlier tap has left a spool of a name; nothing if it has never used that name.
   SiblingStreams(std::string stream_name, const std::function<std::optional<bool>(const std::string& name)>& has_spool)

@@ -62,6 +62,13 @@ def read_queries_by_stream(cluster: Cluster, stream_count: int) -> dict[str, lis
     return queries
 
 
+def test_name_without_space_for_a_source_number_is_refused(cluster: Cluster) -> None:
+    address = "{}:{}".format(*get_address(cluster))
+    result = cluster.run("send", "--stream", "x" * 252, "--follow", "--listen", address, check=False)
+    assert result.returncode == ExitCode.USAGE
+    assert "the limit with --listen --follow is 251" in result.stderr
+
+
 def test_uploads_wait_while_the_spool_is_full(cluster: Cluster, tmp_path: Path) -> None:
     holder = start_tap(cluster, "--stream", "name", "--spool-directory", tmp_path / "holder")
     write_input(holder, build_capture(["holder"]))
