@@ -109,6 +109,15 @@ VoteHandler::Verdict Election::judge_term(const PrimaryLink& link, PartitionId p
   return is_owner ? Verdict::kAccept : Verdict::kIgnore;
 }
 
+bool Election::precedes_candidate(PartitionId partition, ShardId candidate) const {
+  const Partition& state = partitions_[partition];
+  const PartitionInfo& assignment = get_assignment(partition);
+  return std::ranges::count(assignment.standbys, candidate, &Holder::shard) > 0 &&
+         std::ranges::count(assignment.holders, context_.id, &Holder::shard) > 0 &&
+         state.membership == Membership::kHolder && !state.is_blocked &&
+         state.leaderless_tick_count < kProgressTimeoutTicks && store_.describe_disk_error().empty();
+}
+
 void Election::on_prepare(PrimaryLink& link, const Prepare& prepare) {
   const PartitionId partition = prepare.partition;
   const ShardId candidate = link.get_primary().primary;
@@ -118,10 +127,15 @@ void Election::on_prepare(PrimaryLink& link, const Prepare& prepare) {
     return;
   }
   if (verdict == Verdict::kAccept) {
+    const bool is_rival = candidate != state.promised_shard && !prepare.is_handover;
+    if (is_rival && !state.protects_primary() && precedes_candidate(partition, candidate)) {
+      // A refusal would make the standby outbid this shard's own candidacy.
+      return;
+    }
     const auto own = candidacies_.find(partition);
     const bool is_outbid =
         prepare.term < state.promised_term || (own != candidacies_.end() && prepare.term < own->second.term);
-    if (is_outbid || (state.protects_primary() && candidate != state.promised_shard && !prepare.is_handover)) {
+    if (is_outbid || (is_rival && state.protects_primary())) {
       return refuse_term(link, partition, prepare.term);
     }
   }

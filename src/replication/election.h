@@ -132,6 +132,9 @@ class Election final : public VoteHandler, public PromiseHandler {
   Membership find_membership(const PartitionInfo& assignment) const;
   /// Judges by the epoch alone whether the sender on `link` may act in `term`.
   Verdict judge_term(const PrimaryLink& link, PartitionId partition, uint32_t term) const;
+  /// Whether `candidate` is a standby, and this shard a full holder that may still win. The standby would have to fetch
+  /// every payload before it could lead.
+  bool precedes_candidate(PartitionId partition, ShardId candidate) const;
   /// Ends all work of lower terms, except that of this shard as the primary if `shard` is this one.
   void promise_term(PartitionId partition, uint32_t term, ShardId shard);
   /// Stops leading, and returns true if that was possible at once. Otherwise a step does it, because the role must

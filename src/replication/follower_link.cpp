@@ -45,7 +45,8 @@ void FollowerLink::run_tick() {
     const bool has_delivered = link_->take_acknowledged_bytes() > 0;
     const bool is_delivering = (link_->take_partial_delivery() || has_delivered) && get_queue_delay() >= kTickInterval;
     idle_tick_count_ = live_channel_->take_progress() || is_delivering ? 0 : idle_tick_count_ + 1;
-    overdue_tick_count_ = link_->get_path_delay() >= kTickInterval ? overdue_tick_count_ + 1 : 0;
+    const bool is_overdue = !has_delivered && link_->get_path_delay() >= kTickInterval + link_->get_base_round_trip();
+    overdue_tick_count_ = is_overdue ? overdue_tick_count_ + 1 : 0;
     send_update(true);
   }
 }

@@ -42,7 +42,8 @@ class FollowerLink final : private LinkHandler {
   /// The ticks since the follower last answered a manifest, acknowledged an entry, made room for more or
   /// received data that had been queued.
   uint32_t get_idle_tick_count() const { return idle_tick_count_; }
-  /// The consecutive ticks at which a frame was overdue. An unfinished entry shows a silent follower only in this way.
+  /// The consecutive ticks in which no data was delivered, while a frame was a tick older than the round trip. An
+  /// unfinished entry shows a silent follower only in this way.
   uint32_t get_overdue_tick_count() const { return overdue_tick_count_; }
   /// Reconnects, and sends the heartbeat with all that waits.
   void run_tick();

@@ -97,7 +97,8 @@ void Primary::run_tick() {
   for (size_t partition = 0; partition < partitions_.size(); ++partition) {
     for (Replica& replica : partitions_[partition].replicas) {
       // The corrupt entry has been released, so no report will start a new epoch.
-      if (replica.session && replica.session->has_backfill_failed && !store_.get_partition(partition).has_holes()) {
+      if (replica.session && (replica.session->has_backfill_failed || replica.session->has_ended) &&
+          !store_.get_partition(partition).has_holes()) {
         end_session(replica.session);
       }
     }
@@ -265,7 +266,7 @@ void Primary::on_link_lost(FollowerLink& link) {
       if (replica.link.get() == &link) {
         end_session(replica.session);
         replica.is_stalled = true;
-        replica.prompt_tick_count = 0;
+        replica.progress_tick_count = 0;
       }
     }
   }

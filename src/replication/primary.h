@@ -27,7 +27,7 @@ class PromiseHandler {
 ///
 /// Every follower gets every descriptor. Writers and commits wait for the **awaited** followers, which get the payloads
 /// as they arrive. These are the full holders, without those that have stalled. If none is left, a standby substitutes.
-/// A stalled holder keeps its session, and gets its payloads from the disk until it has caught up.
+/// A stalled holder keeps its session, and gets its payloads from the disk.
 class Primary final : private FollowerLinkHandler {
  public:
   Primary(const ShardContext& context, LogStore& store, StepQueue& steps, PartitionTable table,
@@ -84,9 +84,9 @@ class Primary final : private FollowerLinkHandler {
     std::shared_ptr<Session> session;
     bool is_standby = false;
     bool is_awaited = false;
-    /// It has stopped answering, and has not yet been prompt for long enough again.
+    /// It has stopped answering, and has not yet made progress for long enough again.
     bool is_stalled = false;
-    uint32_t prompt_tick_count = 0;
+    uint32_t progress_tick_count = 0;
     /// For how many ticks the follower has owed the acknowledgment of `probe_index`.
     EntryIndex probe_index = 0;
     uint32_t probe_tick_count = 0;

@@ -11,7 +11,8 @@ namespace {
 /// be this shard's own.
 constexpr uint32_t kStallTicks = 3;
 constexpr int kUsualDelayFactor = 4;
-/// It is awaited again when it has been less late than that for this many ticks.
+/// It is awaited again when it has made progress for this many ticks. It need not have caught up, which it could not
+/// while this shard's ports lack the capacity for a second copy.
 constexpr uint32_t kRecoveryTicks = 10;
 
 }  // namespace
@@ -20,15 +21,15 @@ void Primary::review_followers(PartitionId partition) {
   for (Replica& replica : partitions_[partition].replicas) {
     probe_replica(partition, replica);
     const uint32_t late_tick_count = std::max(replica.probe_tick_count, replica.link->get_overdue_tick_count());
-    const bool is_prompt = late_tick_count < kStallTicks && !replica.link->has_disk_failed() &&
-                           replica.is_streaming() && replica.session->acknowledged_index.has_value();
-    replica.prompt_tick_count = is_prompt ? replica.prompt_tick_count + 1 : 0;
+    const uint32_t stuck_tick_count = std::min(late_tick_count, replica.link->get_idle_tick_count());
+    const bool has_progressed = stuck_tick_count < kStallTicks && !replica.link->has_disk_failed() &&
+                                replica.is_streaming() && replica.session->acknowledged_index.has_value();
+    replica.progress_tick_count = has_progressed ? replica.progress_tick_count + 1 : 0;
     const auto stall_tick_count =
         kStallTicks + kUsualDelayFactor * replica.link->get_acknowledgment_meter().get_usual_delay() / kTickInterval;
-    if (replica.link->has_disk_failed() ||
-        std::min(late_tick_count, replica.link->get_idle_tick_count()) >= stall_tick_count) {
+    if (replica.link->has_disk_failed() || stuck_tick_count >= stall_tick_count) {
       replica.is_stalled = true;
-    } else if (replica.prompt_tick_count >= kRecoveryTicks) {
+    } else if (replica.progress_tick_count >= kRecoveryTicks) {
       replica.is_stalled = false;
     }
   }

@@ -1,6 +1,7 @@
 // How the controller places standbys, and follows the holders' elections.
 #include <gmock/gmock.h>
 
+#include "controller/partition_moves.h"
 #include "routing/epoch.h"
 #include "tests/controller/role_fixture.h"
 
@@ -171,6 +172,16 @@ TEST_F(StandbyTest, ComparisonWaitsForASilentStandbyBesideARestartedHolder) {
   repair();
   EXPECT_EQ(partitions[0].get_primary().node, 0);
   EXPECT_TRUE(partitions[0].is_appointed);
+}
+
+TEST_F(StandbyTest, DrainingBackupThatSucceedsThePrimaryGetsAStandby) {
+  ASSERT_NO_FATAL_FAILURE(start_one_partition(5));
+  nodes[1].state = NodeState::kDraining;
+  start_backup_move(make_view(), partitions[0], {2, 0});
+  stop_node(0);
+  ASSERT_TRUE(repair());
+  EXPECT_THAT(list_nodes(partitions[0].holders), ElementsAre(1, 2));
+  EXPECT_THAT(partitions[0].standbys, SizeIs(1));
 }
 
 }  // namespace

@@ -297,5 +297,91 @@ TEST_F(ElectionTest, FullStandbyDiscardsPayloadsOnlyOnceTheBackupHasThem) {
   EXPECT_TRUE(wait_until_leading(kBackup, 2s));
 }
 
+TEST_F(ElectionTest, BackupWinsAlthoughTheStandbyHasCampaignedFirst) {
+  ASSERT_TRUE(commit_entries(kPrimary, 10));
+  set_partitioned(kPrimary, kStandby);
+  simulation_.run_for(2s);
+  cluster_.stop_node(kPrimary, true);
+  EXPECT_TRUE(wait_until_leading(kBackup, 2s));
+  EXPECT_EQ(get_counter(kStandby, "absent_payload_count"), 10U);
+}
+
+TEST_F(ElectionTest, SlowStandbyDoesNotBlockTheFullHoldersWithItsCandidacy) {
+  ASSERT_TRUE(commit_entries(kPrimary, 30, 2s));
+  set_partitioned(kPrimary, kStandby);
+  simulation_.run_for(2s);
+  // The standby would need 24 s to fetch the payloads.
+  simulation_.get_fabric().set_pair_rate(LogCluster::get_host_name(kBackup), LogCluster::get_host_name(kStandby), 1);
+  cluster_.get_process(kPrimary).process.pause();
+  simulation_.run_for(600ms);
+  cluster_.get_process(kPrimary).process.resume();
+  simulation_.run_for(9s);
+  ASSERT_TRUE(is_leading(kPrimary));
+  EXPECT_TRUE(commit_entries(kPrimary, 1));
+}
+
+TEST_F(ElectionTest, BackupResumesAfterItsSessionHasEndedAtACorruptEntry) {
+  cluster_.get_process(kBackup).process.pause();
+  ASSERT_TRUE(commit_entries(kPrimary, 1));
+  // These exceed the credit of the backup's channel, so the last ones wait on the primary's disk.
+  ASSERT_TRUE(commit_entries(kPrimary, 25, 2s));
+  ASSERT_TRUE(cluster_.damage_payload(kPrimary, 26));
+  cluster_.get_process(kBackup).process.resume();
+  simulation_.run_for(100ms);
+  ASSERT_TRUE(commit_entries(kPrimary, 1, 1s, {0, 100, EntryPlan::Releases::kEarlierEntries}));
+  cluster_.run_controller_until([] { return false; }, 10s);
+  EXPECT_EQ(get_counter(kBackup, "entry_count"), 1U);
+}
+
+TEST_F(ElectionTest, SubstitutionEndsWhileThePrimarysPortsCannotCarryTwoCopies) {
+  for (const size_t port : {0, 1}) {
+    simulation_.get_fabric().set_port(LogCluster::get_host_name(kPrimary), port, {.rate_mbit_s = 4});
+  }
+  // The load is 70% of the ports' rate. Each entry is released within 3 s.
+  size_t entry_count = 0;
+  const auto run_load = [&](Duration duration) {
+    const uint64_t committed_bytes = model_.committed_bytes;
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 20ms) {
+      if (cluster_.get_client(kPrimary).get_writer_count() < 10) {
+        const bool is_release = entry_count % 50 == 0;
+        cluster_.get_client(kPrimary).write_entry(
+            0, {entry_count / 50 % 3, 14'000,
+                is_release ? EntryPlan::Releases::kEarlierEntries : EntryPlan::Releases::kNothing});
+        ++entry_count;
+      }
+      simulation_.run_for(20ms);
+    }
+    return model_.committed_bytes - committed_bytes;
+  };
+  const uint64_t initial_bytes = run_load(10s);
+  cluster_.get_process(kBackup).process.pause();
+  run_load(800ms);
+  cluster_.get_process(kBackup).process.resume();
+  ASSERT_EQ(get_counter(kPrimary, "substitution_count"), 1U);
+  run_load(30s);
+  EXPECT_GT(run_load(10s), initial_bytes / 10 * 9);
+  EXPECT_GT(get_counter(kStandby, "absent_payload_count"), 0U);
+}
+
+TEST_F(ElectionTest, SubstitutionStartsAndEndsOnLinksWithALongRoundTrip) {
+  for (const size_t port : {0, 1}) {
+    simulation_.get_fabric().set_port(LogCluster::get_host_name(kPrimary), port, {.delay = 60ms});
+  }
+  const auto run_load = [&](Duration duration) {
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 20ms) {
+      cluster_.get_client(kPrimary).write_entry(0, {0, 1000, EntryPlan::Releases::kEarlierEntries});
+      simulation_.run_for(20ms);
+    }
+  };
+  run_load(10s);
+  ASSERT_EQ(get_counter(kPrimary, "substitution_count"), 0U);
+  cluster_.get_process(kBackup).process.pause();
+  run_load(2s);
+  cluster_.get_process(kBackup).process.resume();
+  run_load(30s);
+  ASSERT_EQ(get_counter(kPrimary, "substitution_count"), 1U);
+  EXPECT_GT(get_counter(kStandby, "absent_payload_count"), 0U);
+}
+
 }  // namespace
 }  // namespace eagerpipe
