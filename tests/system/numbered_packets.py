@@ -11,6 +11,8 @@ PCAP_HEADER = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101)
 PCAPNG_HEADER = struct.pack("<IIIHHqI", 0x0A0D0D0A, 28, 0x1A2B3C4D, 1, 0, -1, 28) + struct.pack(
     "<IIHHII", 1, 20, 101, 0, 65535, 20
 )
+# The key in Delivery.counts of repeated packets that the analysis took for a mirror's copies, and gave no event.
+MERGED_DUPLICATES = "<merged duplicates>"
 
 
 def build_record(name: str, time_s: int = 1_700_000_000, is_pcapng: bool = False) -> bytes:
@@ -58,9 +60,14 @@ def read_delivery(cluster: Cluster, stream_name: str | None = None) -> Delivery:
         cluster.run("results", "--all-tenants", *(["--stream", stream_name] * bool(stream_name))).stdout
     )
     events.sort(key=lambda event: event["generation"])
+    counts = Counter(event["dns"]["rrname"] for event in events if event["event_type"] == "dns")
+    chunks = [event["chunk"] for event in events if event["event_type"] == "chunk"]
+    decoded_count = sum(chunk["packet_count"] - chunk["undecoded_packet_count"] for chunk in chunks)
+    if decoded_count > counts.total():
+        counts[MERGED_DUPLICATES] = decoded_count - counts.total()
     return Delivery(
-        Counter(event["dns"]["rrname"] for event in events if event["event_type"] == "dns"),
-        sum(event["chunk"]["dropped_packet_count"] for event in events if event["event_type"] == "chunk"),
+        counts,
+        sum(chunk["dropped_packet_count"] for chunk in chunks),
         [event["error"]["message"] for event in events if event["event_type"] == "error"],
     )
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import eagerpipe
 import pytest
-from numbered_packets import PCAP_HEADER, build_record, check_delivery, read_delivery
+from numbered_packets import MERGED_DUPLICATES, PCAP_HEADER, build_record, check_delivery, read_delivery
 from stream_results import SMALL_CLUSTER
 
 PACKAGE_DIRECTORY = str(Path(eagerpipe.__file__).parent)
@@ -139,7 +139,7 @@ def test_other_chunks_after_an_interrupted_one_are_stored_even_if_equal(cluster,
             tap.send_chunk(build_record("other"))
             call_count += 1
     counts = read_delivery(cluster).counts
-    assert counts.pop("other") == call_count
+    assert counts.pop("other") + counts.pop(MERGED_DUPLICATES, 0) == call_count
     assert set(counts.values()) == {1}
 
 
