@@ -1,0 +1,50 @@
+# Three holders that elect their primary
+
+With two holders, every commit waited for one fixed backup, and only the controller could replace either of them. One slow machine
+thus stalled all its partitions until the controller had diagnosed it and the map had spread. On 200 noisy machines that took 22,000
+partition moves in 40 s. [The manual](../docs/replication.md) has the protocol.
+
+## Options
+
+| Option | Payload copies | A slow backup | A failed primary |
+| --- | --- | --- | --- |
+| Two holders, as in 0.3.0 | 2 | Stalls until the controller replaces it | Needs the controller and etcd |
+| Raft with three full copies | 3, so half as much again on ports and disks | Is outrun by the other follower | Is replaced locally |
+| Three holders, payloads to one follower (chosen) | 2 | Is replaced by the standby for new payloads | Is replaced locally |
+
+The price of the third option is that a winner may lack payloads. It must fetch them from its voters before it serves, and an absent
+payload may be dropped only if the quorum proves that its entry never committed.
+
+## Decisions
+
+- **Standbys are a list of their own in the map.** With symmetric holders, placement, repair and space accounting would all have had to
+  learn which follower has which payload. With a preferred backup, they keep reasoning about two full copies.
+- **A change of the follower that gets payloads restarts its session.** The manifest already handles every difference between two
+  copies, so no second mechanism tracks runs of absent payloads. It costs one round trip, which is too slow for hedging single payloads.
+- **A term lies within its epoch,** which rises by 1,024. Logs and stream epochs store one number, as before, and the data of earlier
+  releases needs no migration. Each holder owns every eighth term, so no vote has to be stored.
+- **A new preferred primary is a new epoch.** A hint that changes within an epoch would have changed the terms' owners.
+- **Only a holder that has not restarted is a witness.** Its disk may be an old one. If too few witnesses remain, the election is
+  blocked, and the controller compares the copies as in 0.3.0.
+- **The first holder reclaims its partition after 1 s,** because clients still find the primary only in the map. So without a controller,
+  a paused primary resumes, but the taps of a crashed one do not find its successor.
+
+## Wrong guesses
+
+- **Fixed timeouts of 0.3 s for a substitution and 0.5 s for an election.** A surge beyond sink ports of 5 Mb/s then caused over 100
+  substitutions, each of which added load, and stalled another tenant for 47 s. Counting only delay beyond the link's queue gave 14.8 s.
+  Waiting for four times the link's usual delay, and for twice the longest recent gap between heartbeats, gave 3 to 9 s.
+- **A backup is late when an entry is unacknowledged.** An unfinished entry has no acknowledgment to wait for, and hid a silent backup.
+- **A candidate may keep trying.** One that could not win kept resetting the timer of the first holder, which could.
+- **An appointment ends with its epoch.** After a power loss no holder is a witness, so a map change before the first commit blocked the
+  partition again.
+- **Heartbeats are free.** They restarted the timer of the commit index's piggyback, which delayed releases.
+- **A third holder only adds availability.** Two lost disks stop every partition that has both among its three holders, which is three
+  times as many partitions as before, because the survivor cannot prove that the two committed nothing without it.
+
+## Checks
+
+The simulator's profile `elections` alternates faults among a partition's holders. The bugs of the protocol's abstract model are planted
+in `sim/planted_bugs`. Random cluster schedules find few of them, because most need three faults in one order within a second, so
+`tests/replication/election_test.cpp` has directed schedules. One bug of the model has no patch: a candidate that judges its quorum by a
+later map. Its followers refuse the earlier epoch's term, so it can commit nothing.
