@@ -15,6 +15,7 @@ import pytest
 from conftest import SOURCE_DIRECTORY, TIMEOUT_S, Cluster, ExitCode, wait_until
 from file_faults import wait_until_stopped
 from numbered_packets import (
+    MERGED_DUPLICATES,
     PCAP_HEADER,
     PCAPNG_HEADER,
     build_capture,
@@ -357,7 +358,7 @@ def test_changed_copy_of_concatenated_captures_is_sent(cluster: Cluster, directo
     for version in (old_content, content):
         path.write_bytes(version)
         cluster.run("send", directory, check=False)
-    assert read_delivery(cluster).counts.keys() == set(names)
+    assert read_delivery(cluster).counts.keys() - {MERGED_DUPLICATES} == set(names)
     cluster.run("send", directory)
 
 

@@ -171,7 +171,7 @@ def test_revoked_tap_with_a_full_spool_ends_its_input(cluster: Cluster, tmp_path
     write_input(tap, build_capture(["before"]))
     wait_for_query(cluster, "before")
     revoke_credential(cluster, client, tap)
-    frame = b"large".ljust(65_000, b"x")
+    frame = b"\0large".ljust(65_000, b"x")
     write_input(tap, build_record("before")[:8] + struct.pack("<II", len(frame), len(frame)) + frame)
     wait_until(lambda: list_segments(tmp_path, "large"), "the spool is full")
     names = make_names("backlog", backlog_count)
