@@ -51,6 +51,7 @@ identifier by which other notes cite it.
 - [The map's history after a restore of etcd](map-history.md)
 - [Partition placement and moves](partition-placement.md)
 - [Weights for ingress and sink](holder-control.md)
+- [Remedies that wait for their cost](remedy-cost.md)
 - [Slow holders](slow-holders.md)
 - [Gray failures that last](gray-failures.md)
 - [Validating and pruning pipeline versions](pipeline-versions.md)

@@ -11,6 +11,10 @@ namespace {
 
 /// A weight is a divisor. A shard with this one gets almost nothing.
 constexpr double kMinWeight = 0.01;
+/// A lowered weight holds for at least kWeightHoldTime, and then rises by kWeightStep per kWeightStepInterval.
+constexpr Duration kWeightHoldTime = 30s;
+constexpr double kWeightStep = 0.25;
+constexpr Duration kWeightStepInterval = 10s;
 
 /// How many more running nodes may be impaired; negative if too many are. At least two, and half, stay healthy.
 int count_expendable_nodes(const RoleView& view) {
@@ -78,7 +82,7 @@ bool are_all_others_healthy(const RoleView& view, NodeId node) {
   return true;
 }
 
-/// Such a node has no spare capacity that a probe could show.
+/// Such a node has no spare capacity.
 bool has_delayed_shard(const RoleView& view, NodeId node) {
   return std::ranges::count(view.congested_shards, node, &ShardId::node) > 0 ||
          std::ranges::count(view.delayed_shards, node, &ShardId::node) > 0;
@@ -230,9 +234,10 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
   const NodeObservation& observation = view.observations[shard.node];
   const auto [delay, write_delay] = delays.shards.at(shard);
   const bool is_slow = delay > delays.max_delay;
-  auto& [slow_time, reviewed_delay] = slow_shards_[shard];
-  reviewed_delay = slow_time == 0s && !is_slow ? 0s : reviewed_delay;
-  slow_time = std::clamp<Duration>(slow_time + (is_slow ? elapsed : -elapsed), 0s, kLoadControl.ejection_time);
+  auto& [evidence, reviewed_delay] = slow_shards_[shard];
+  reviewed_delay = !evidence.is_slow() && !is_slow ? 0s : reviewed_delay;
+  const LogReport& report = observation.reports[shard.index];
+  evidence.record_delay(delay - delays.max_delay, is_slow && has_late_streams(view, shard), elapsed);
   if (is_slow) {
     view.congested_shards.insert(shard);
   }
@@ -242,14 +247,13 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
   if (observation.is_impaired || !observation.is_confirmed) {
     return;
   }
-  const LogReport& report = observation.reports[shard.index];
   if (view.is_overloaded && to_seconds(std::max(delay, report.last_write_duration)) * kLoadControl.outlier_ratio <
                                 to_seconds(delays.usual_delay)) {
     view.underused_shards.insert(shard);
   }
-  const auto describe_delay = [delay = delay] { return fmt::format("it delays replication by {} ms", delay / 1ms); };
+  const auto describe_delay = [delay = delay] { return fmt::format("it delayed replication by {} ms", delay / 1ms); };
   if (!report.disk_error.empty()) {
-    lower_weight(view, shard, 0, "its disk fails: " + report.disk_error);
+    lower_weight(view, shard, 0, "its disk had an error: " + report.disk_error);
   } else if (delay >= delays.stall_delay && observation.heartbeat_delay < delay &&
              (!view.is_overloaded || compute_served_share(view, partitions, shard) <
                                          kLoadControl.min_holder_weight * view.get_weight(shard))) {
@@ -262,7 +266,7 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
       records_.at(shard.node).still_replicates = true;
       records_.at(shard.node).slow_peer = observation.slow_peer;
     }
-  } else if (slow_time == kLoadControl.ejection_time) {
+  } else if (evidence.is_sufficient()) {
     const double served_share = compute_served_share(view, partitions, shard);
     // Less load shortens a queue, but not a write, so a long write leaves less capacity within `max_delay`.
     const double write_factor = to_seconds(delays.max_delay) / to_seconds(std::max(write_delay, delays.max_delay));
@@ -276,7 +280,7 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
     if (served_share * write_factor > min_share) {
       return;
     }
-    slow_time = 0s;
+    evidence.await_remedy();
     // A queue that drains with the present weight needs no lower one.
     if (delay >= std::exchange(reviewed_delay, delay) * kLoadControl.holder_utilization) {
       double factor = std::min(
@@ -310,12 +314,24 @@ void HolderHealth::lower_weight(RoleView& view, ShardId shard, double weight, co
   if (std::max(weight, kMinWeight) < record.weights[shard.index]) {
     record.weights[shard.index] = std::max(weight, kMinWeight);
     record.exclusion.record_fault(now_);
-    record.probes.clear();
+    record.raise_time = now_ + kWeightHoldTime;
     spdlog::info("shard {} of node {} has weight {:.2f}: {}", shard.index, node.name, weight, reason);
   }
   if (weight == 0) {
     has_unreplaced_failure_ |= !try_impair(view, shard.node, reason);
   }
+}
+
+/// The exclusion grows with each relapse, so a shard that stays slow is overloaded ever more rarely.
+void HolderHealth::raise_weights(const RoleView& view, NodeId node) {
+  Record& record = records_.at(node);
+  if (now_ < std::max(record.raise_time, record.exclusion.end_time) || has_delayed_shard(view, node)) {
+    return;
+  }
+  record.raise_time = now_ + kWeightStepInterval;
+  std::ranges::for_each(record.weights, [](double& weight) { weight = std::min(weight + kWeightStep, 1.0); });
+  spdlog::info("node {} has a mean weight of {:.2f}", view.nodes[node].name, compute_mean(record.weights));
+  record.weights.resize(std::ranges::min(record.weights) < 1 ? record.weights.size() : 0);
 }
 
 void HolderHealth::impair_if_slow(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node,
@@ -359,6 +375,10 @@ void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo
   record.required_bytes_per_s =
       std::max(compute_full_bytes_per_s(view, partitions.size()),
                now_ < exclusion.end_time + kLoadControl.estimate_lifetime ? record.required_bytes_per_s : 0);
+  if (!is_impaired) {
+    raise_weights(view, node);
+    return;
+  }
   record.still_replicates = record.still_replicates && find_max_follower_delay(view, node) < kLoadControl.ejection_time;
   // The other node's failure may be why this one fails its probes. The exclusion bounds how often the two alternate.
   const bool must_yield = has_unreplaced_failure_ && !has_new_impairment_ && now_ >= exclusion.end_time;
@@ -368,23 +388,22 @@ void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo
       (has_unreplaced_failure_ || (is_input_refused && record.down_count < 2) || !are_all_others_healthy(view, node));
   // A first fault may have been brief, and the other nodes cannot wait out its exclusion.
   const bool is_capacity_needed =
-      is_impaired && (is_input_refused || (view.is_overloaded && delays.median_delay > kLoadControl.target_delay)) &&
+      (is_input_refused || (view.is_overloaded && delays.median_delay > kLoadControl.target_delay)) &&
       exclusion.duration == kLoadControl.min_holder_exclusion &&
       now_ >= exclusion.end_time - exclusion.duration + 2 * kLoadControl.ejection_time;
   exclusion.end_time = is_spare_needed || is_capacity_needed ? std::min(exclusion.end_time, now_) : exclusion.end_time;
-  if (is_impaired && (count_expendable_nodes(view) < 0 || must_yield)) {
+  if (count_expendable_nodes(view) < 0 || must_yield) {
     readmit(view, node, "its role has too few other nodes");
   } else if (!record.probes.empty() && std::ranges::all_of(record.probes, &std::optional<ProbeResult>::has_value)) {
-    apply_probes(view, partitions, node);
+    apply_probes(view, node);
   } else if (review_path(view, node, delays.max_delay, start_probe) && exclusion.is_probe_due(now_) &&
              !has_delayed_shard(view, node)) {
     exclusion.record_probe(now_);
-    if (is_impaired && view.lacks_capacity() && record.weights.empty()) {
+    if (view.lacks_capacity() && record.weights.empty()) {
       exclusion.next_probe_time = now_ + 2 * kLoadControl.ejection_time;
     }
-    // The filler in flight adds to the delay of the streams that a node still serves, so it gets less then.
-    const double share = kLoadControl.min_holder_weight * (is_impaired ? 2 : 1);
-    const ProbeRequest request{.bytes_per_s = share * record.required_bytes_per_s, .max_delay = delays.max_delay};
+    const ProbeRequest request{.bytes_per_s = 2 * kLoadControl.min_holder_weight * record.required_bytes_per_s,
+                               .max_delay = delays.max_delay};
     record.probes.resize(view.nodes[node].shards.size());
     for (size_t index = 0; index < record.probes.size(); ++index) {
       record.probes[index] = start_probe({node, static_cast<uint16_t>(index)}, request);
@@ -407,10 +426,10 @@ bool HolderHealth::review_path(const RoleView& view, NodeId node, Duration max_d
   return false;
 }
 
-void HolderHealth::apply_probes(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node) {
+void HolderHealth::apply_probes(RoleView& view, NodeId node) {
   Record& record = records_.at(node);
   const NodeObservation& observation = view.observations[node];
-  record.state = observation.is_impaired ? State::kImpaired : record.state;
+  record.state = State::kImpaired;
   // A probe reaches no stage node.
   if (!observation.link_error.empty()) {
     record.reason = observation.link_error;
@@ -420,24 +439,16 @@ void HolderHealth::apply_probes(RoleView& view, const std::vector<PartitionInfo>
   std::vector<double> weights;
   for (const PendingProbe& probe : std::exchange(record.probes, {})) {
     const ProbeResult& result = probe->value();
-    const ShardId shard{node, static_cast<uint16_t>(weights.size())};
     record.reason = "a probe shows that " + result.limit;
     if (result.bytes_per_s == 0 ||
         !std::ranges::all_of(observation.reports, &std::string::empty, &LogReport::disk_error)) {
       return;
     }
-    const double spare_share = result.bytes_per_s / record.required_bytes_per_s;
-    const double served_share = compute_served_share(view, partitions, shard) *
-                                compute_full_bytes_per_s(view, partitions.size()) / record.required_bytes_per_s;
-    const double weight = observation.is_impaired ? kMinWeight : view.get_weight(shard);
-    const double proven_weight = kLoadControl.holder_utilization * (std::min(weight, served_share) + spare_share);
-    // A smaller gain does not repay its moves, and may be an error of the measurement.
-    const bool is_gain = proven_weight >= std::min(1.0, weight + kLoadControl.min_holder_weight);
-    weights.push_back(is_gain && !view.congested_shards.contains(shard) ? std::min(proven_weight, 1.0) : weight);
+    const double weight = kLoadControl.holder_utilization * result.bytes_per_s / record.required_bytes_per_s;
+    weights.push_back(weight < kLoadControl.min_holder_weight ? kMinWeight : std::min(weight, 1.0));
   }
   // A node that is barely worth having would soon be impaired again, so only an overloaded role takes it back.
-  if (observation.is_impaired &&
-      compute_mean(weights) < kLoadControl.min_holder_weight * (view.lacks_capacity() ? 1 : 2)) {
+  if (compute_mean(weights) < kLoadControl.min_holder_weight * (view.lacks_capacity() ? 1 : 2)) {
     return;
   }
   // A probe is also limited by its peers' spare capacity, so it gives no lower weight to a node that was only down.
@@ -449,13 +460,13 @@ void HolderHealth::apply_probes(RoleView& view, const std::vector<PartitionInfo>
                  record.reason);
   }
   record.weights = std::ranges::min(weights) < 1 ? std::move(weights) : std::vector<double>();
-  if (observation.is_impaired) {
-    readmit(view, node, "it has passed a probe");
-  }
+  record.raise_time = now_ + kWeightHoldTime;
+  readmit(view, node, "it has passed a probe");
 }
 
 void HolderHealth::readmit(RoleView& view, NodeId node, std::string_view reason) {
   records_.at(node).state = State::kServing;
+  records_.at(node).probes.clear();
   view.observations[node].is_impaired = false;
   spdlog::info("node {} gets partitions again: {}", view.nodes[node].name, reason);
 }

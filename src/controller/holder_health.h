@@ -8,9 +8,9 @@
 
 namespace eagerpipe {
 
-/// Gives each shard of ingress or sink a weight from 0 to 1. A shard with a standing delay runs at its capacity, so its
-/// weight falls below the share that it serves. Only a probe with filler raises a weight again. A node whose weight is
-/// not worth keeping is impaired: it holds no partitions. See docs/control-plane.md and journal/holder-control.md.
+/// Gives each shard of ingress or sink a weight from 0 to 1. A shard with a lasting delay runs at its capacity, so its
+/// weight falls below the share that it serves, and rises again with time. A node whose weight is not worth keeping is
+/// impaired: it holds no partitions until it passes a probe. See docs/control-plane.md and journal/holder-control.md.
 class HolderHealth {
  public:
   /// Reads the reports in `view`, and sets its impairments, weights, congested shards and slow pairs. Returns true if
@@ -52,6 +52,8 @@ class HolderHealth {
     bool still_replicates = false;
     /// The highest full share since the fault. A lull in the load is no recovery.
     double required_bytes_per_s = 0;
+    /// When its weights may rise next.
+    Duration raise_time{};
     /// One per shard.
     std::vector<PendingProbe> probes;
     /// The other end of the slow path that has impaired it. The shards' probes sum all paths, so this one has its own.
@@ -65,8 +67,7 @@ class HolderHealth {
   };
 
   struct SlowShard {
-    /// The time above `max_delay` less the time below it, so that an intermittent delay counts too.
-    Duration slow_time{};
+    DelayEvidence evidence;
     /// The delay at the latest review of its weight, while it stays slow.
     Duration reviewed_delay{};
   };
@@ -78,6 +79,7 @@ class HolderHealth {
   void review_shard(RoleView& view, const std::vector<PartitionInfo>& partitions, const RoleDelays& delays,
                     ShardId shard, Duration elapsed);
   void lower_weight(RoleView& view, ShardId shard, double weight, const std::string& reason);
+  void raise_weights(const RoleView& view, NodeId node);
   void impair_if_slow(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node,
                       const std::string& reason);
   /// Does nothing if the role cannot lose another node.
@@ -86,7 +88,7 @@ class HolderHealth {
                      const RoleDelays& delays, const ProbeStarter& start_probe);
   /// Returns false while the node has a slow path that has not passed a probe.
   bool review_path(const RoleView& view, NodeId node, Duration max_delay, const ProbeStarter& start_probe);
-  void apply_probes(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node);
+  void apply_probes(RoleView& view, NodeId node);
   void readmit(RoleView& view, NodeId node, std::string_view reason);
 
   std::map<NodeId, Record> records_;

@@ -40,39 +40,38 @@ std::optional<PairHealth::SlowEnd> PairHealth::update(RoleView& view, const std:
   peak_partition_bytes_per_s_ = std::max(decay * peak_partition_bytes_per_s_, view.load->partition_bytes_per_s);
   const std::optional<SlowEnd> slow_end = finish_examination(delays, now);
   review_pairs(view, delays, now, start_probe);
-  if (const RoleDelays::Link* link = update_slow_times(view, delays, elapsed);
+  if (const RoleDelays::Link* link = update_evidence(view, delays, elapsed);
       link != nullptr && !examination_ && now >= next_examination_time_) {
     start_examination(view, partitions, delays, *link, now, start_probe);
   }
   return slow_end;
 }
 
-const RoleDelays::Link* PairHealth::update_slow_times(const RoleView& view, const RoleDelays& delays,
-                                                      Duration elapsed) {
+const RoleDelays::Link* PairHealth::update_evidence(const RoleView& view, const RoleDelays& delays, Duration elapsed) {
   const RoleDelays::Link* slowest = nullptr;
-  std::map<LinkId, Duration> slow_times;
+  std::map<LinkId, DelayEvidence> evidence_by_link;
   for (const RoleDelays::Link& link : delays.links) {
-    const auto previous = slow_times_.find({link.primary, link.follower});
-    Duration time = previous == slow_times_.end() ? Duration::zero() : previous->second;
-    // An overloaded role has no room for filler, which would then prolong the delay that it examines.
-    const bool is_slow = link.delay > (view.is_overloaded ? delays.stall_delay : delays.max_delay) &&
-                         view.get_pair_state(link.primary.node, link.follower.node) == PairState::kHealthy;
-    time = is_slow ? std::min(time + elapsed, kLoadControl.ejection_time) : time - std::min(time, elapsed);
-    if (time != 0s) {
-      slow_times[{link.primary, link.follower}] = time;
+    if (view.get_pair_state(link.primary.node, link.follower.node) != PairState::kHealthy) {
+      continue;
     }
-    if (is_slow && time == kLoadControl.ejection_time && (slowest == nullptr || link.delay > slowest->delay)) {
+    const LinkId id{link.primary, link.follower};
+    DelayEvidence& evidence = evidence_by_link[id] = evidence_[id];
+    // An overloaded role has no room for filler, which would then prolong the delay that it examines.
+    const bool is_slow = link.delay > (view.is_overloaded ? delays.stall_delay : delays.max_delay);
+    evidence.record_delay(is_slow ? link.delay - delays.max_delay : 0s, is_slow && has_late_streams(view, link.primary),
+                          elapsed);
+    if (evidence.is_sufficient() && (slowest == nullptr || link.delay > slowest->delay)) {
       slowest = &link;
     }
   }
-  slow_times_ = std::move(slow_times);
+  evidence_ = std::move(evidence_by_link);
   return slowest;
 }
 
 void PairHealth::start_examination(const RoleView& view, const std::vector<PartitionInfo>& partitions,
                                    const RoleDelays& delays, const RoleDelays::Link& link, Duration now,
                                    const ProbeStarter& start_probe) {
-  slow_times_.erase({link.primary, link.follower});
+  evidence_.at({link.primary, link.follower}).await_remedy();
   const auto [load, max_partition_load] = compute_link_load(view, partitions, link);
   const bool is_explained =
       std::max(delays.shards.at(link.primary).delay, delays.shards.at(link.follower).delay) > delays.max_delay;

@@ -6,6 +6,7 @@
 #include <cereal/types/map.hpp>
 #include <cereal/types/utility.hpp>
 
+#include "controller/delay_evidence.h"
 #include "controller/exclusion.h"
 #include "controller/role_delays.h"
 
@@ -63,15 +64,14 @@ class PairHealth {
   using LinkId = std::pair<ShardId, ShardId>;
 
   /// Returns the slowest link whose delay has lasted.
-  const RoleDelays::Link* update_slow_times(const RoleView& view, const RoleDelays& delays, Duration elapsed);
+  const RoleDelays::Link* update_evidence(const RoleView& view, const RoleDelays& delays, Duration elapsed);
   void start_examination(const RoleView& view, const std::vector<PartitionInfo>& partitions, const RoleDelays& delays,
                          const RoleDelays::Link& link, Duration now, const ProbeStarter& start_probe);
   std::optional<SlowEnd> finish_examination(const RoleDelays& delays, Duration now);
   void review_pairs(RoleView& view, const RoleDelays& delays, Duration now, const ProbeStarter& start_probe);
 
   std::map<NodePair, Pair> pairs_;
-  /// The time above `max_delay` less the time below it.
-  std::map<LinkId, Duration> slow_times_;
+  std::map<LinkId, DelayEvidence> evidence_;
   /// It grows while examinations find no cause, as with a stream that saturates any pair.
   Duration retry_delay_{};
   Duration next_examination_time_{};

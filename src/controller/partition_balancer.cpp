@@ -8,6 +8,15 @@
 namespace eagerpipe {
 namespace {
 
+/// The fraction of the role's load that may move per second, and the time for which unused budget is kept. A new
+/// primary replays its streams since their checkpoints, so this bounds the load that moves add to every stage.
+constexpr double kBudgetPerSecond = 0.4;
+constexpr Duration kBudgetWindow = 2s;
+/// The part of that for moves that are not urgent.
+constexpr double kPlannedBudgetPerSecond = 0.05;
+/// The moves of a shard are urgent if it has had a standing delay for this long, or is far from its share.
+constexpr Duration kMinQueueTime = 2s;
+
 bool is_slow(const RoleView& view, ShardId shard) {
   return view.get_weight(shard) < 1 || view.congested_shards.contains(shard);
 }
@@ -23,6 +32,10 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
   MovePlanner planner(view, partitions);
   planner.relieve_full_shards();
   planner.move_misplaced_partitions();
+  // The moves above are mandatory. They use the budget, but do not wait for it.
+  const double interval_s = to_seconds(kLoadControl.move_interval);
+  budget_ = std::clamp(budget_ + kBudgetPerSecond * interval_s, 0.0, kBudgetPerSecond * to_seconds(kBudgetWindow));
+  planner.limit_moved_fraction(budget_);
   freeze_costly_partitions(view, partitions, planner);
   // A new primary makes its streams replay, which takes the capacity that a stage lacks, and adds none that is needed.
   const bool is_stage_overloaded = view.is_downstream_overloaded && !view.lacks_capacity();
@@ -58,11 +71,14 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
       if (!trigger.is_active) {
         continue;
       }
+      const bool is_urgent = trigger.queue_time == kMinQueueTime || (trigger.weight < 1 && deviation > 0) ||
+                             std::abs(deviation) > kLoadControl.max_imbalance_tolerance;
+      planner.limit_moved_fraction(is_urgent ? budget_ : std::min(budget_, kPlannedBudgetPerSecond * interval_s));
       const double margin = kLoadControl.imbalance_tolerance / 4;
       deviation > 0 ? planner.shed_load(shard, direction, level + margin)
                     : planner.attract_load(shard, direction, level - margin);
       trigger.moved_level += get_level(shard) - level - deviation;
-      if (std::abs(get_level(shard) - level) <= margin || !planner.is_moving(shard)) {
+      if (std::abs(get_level(shard) - level) <= margin || (!planner.is_moving(shard) && planner.has_role_budget())) {
         const bool is_reversal = trigger.moved_level * trigger.previous_moved_level < 0;
         const double growth = is_reversal ? kLoadControl.imbalance_tolerance / 2 : 0;
         trigger.previous_moved_level = trigger.moved_level != 0 ? trigger.moved_level : trigger.previous_moved_level;
@@ -74,6 +90,7 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
       }
     }
   }
+  budget_ -= planner.get_moved_fraction();
   return planner.has_moved();
 }
 
@@ -118,10 +135,14 @@ void PartitionBalancer::update_trigger(Trigger& trigger, const RoleView& view, S
   const bool may_be_capacity = view.is_overloaded && (deviation < 0 || !view.delayed_shards.contains(shard));
   const bool is_distorted = trigger.weight == 1 && (may_be_capacity || remaining_catch_up_time_ > 0s);
   const bool is_congested = view.congested_shards.contains(shard);
+  const int queue_step = is_congested || view.delayed_shards.contains(shard) ? 1 : -1;
+  trigger.queue_time =
+      std::clamp<Duration>(trigger.queue_time + queue_step * kLoadControl.move_interval, 0s, kMinQueueTime);
   // Without this hysteresis, noise would now and then start the moves of a shard that has settled near its tolerance.
   const double hysteresis =
       trigger.rest_time > kLoadControl.partition_smoothing_time ? kLoadControl.imbalance_tolerance / 2 : 0;
-  const double usual_tolerance = is_congested ? 0 : trigger.tolerance + hysteresis;
+  const double usual_tolerance =
+      is_congested && trigger.queue_time == kMinQueueTime ? 0 : trigger.tolerance + hysteresis;
   const double tolerance = is_distorted ? kLoadControl.max_imbalance_tolerance : usual_tolerance;
   // A shard with too little load delays nothing itself, so its deviation counts half.
   const double excess = std::max(deviation, -deviation / 2) -

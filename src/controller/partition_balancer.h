@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <map>
 
 #include "controller/lagging_partitions.h"
@@ -8,8 +9,8 @@
 namespace eagerpipe {
 
 /// Decides which shards of one role shed or attract load, so that each one's share follows its weight. A shard starts
-/// once its deviation from the common level has cost more than the moves will, and stops when no move helps. See
-/// journal/holder-control.md.
+/// once its deviation from the common level has cost more than the moves will, and stops when no move helps. All
+/// shards share one budget. See journal/holder-control.md and journal/remedy-cost.md.
 class PartitionBalancer {
  public:
   /// Call it once per `kLoadControl.move_interval`. Returns whether it changed `partitions`.
@@ -26,6 +27,8 @@ class PartitionBalancer {
     /// The decaying integral over time of the deviation beyond the tolerance.
     double excess_s = 0;
     bool is_active = false;
+    /// The time with a standing delay less the time without one.
+    Duration queue_time{};
     /// Since the shard last took part in a move.
     Duration rest_time{};
     double moved_level = 0;
@@ -52,6 +55,8 @@ class PartitionBalancer {
   LaggingPartitions lagging_partitions_;
   /// By partition.
   std::vector<PrimaryCooldown> primary_cooldowns_;
+  /// The fraction of the role's load that may move now.
+  double budget_ = INFINITY;
   size_t shard_count_ = 0;
   Duration remaining_catch_up_time_{};
   /// It rises while every shard of the role has a queue, and falls otherwise.

@@ -81,6 +81,11 @@ bool MovePlanner::is_heavy(PartitionId id) const {
   return get_load(id) > kLoadControl.urgent_move_budget * layout_.get_full_load(kTransmit);
 }
 
+bool MovePlanner::is_far_above_mean(PartitionId id) const {
+  constexpr double kMaxLightLoad = 8;
+  return get_load(id) > kMaxLightLoad || is_heavy(id);
+}
+
 bool MovePlanner::is_stable(PartitionId id) const {
   const PartitionInfo& partition = partitions_[id];
   return partition.state == PartitionState::kActive && partition.holders.size() == 2 &&
@@ -92,8 +97,8 @@ bool MovePlanner::is_stable(PartitionId id) const {
 /// A swap copies nothing, so it always has the larger budget. The smaller budget admits at least two partitions.
 bool MovePlanner::has_budget(ShardId shard, LoadDirection direction, bool is_urgent) {
   const double share = is_urgent || direction == kTransmit ? kLoadControl.urgent_move_budget : kLoadControl.move_budget;
-  return shards_[shard].moved_loads[direction] <
-         std::max(share * layout_.get_full_load(direction), 2 * share / kLoadControl.move_budget);
+  return has_role_budget() && shards_[shard].moved_loads[direction] < std::max(share * layout_.get_full_load(direction),
+                                                                               2 * share / kLoadControl.move_budget);
 }
 
 bool MovePlanner::may_take_load(ShardId shard, LoadDirection direction, bool is_urgent) {
@@ -310,7 +315,7 @@ void MovePlanner::shed_load(ShardId source, LoadDirection direction, double leve
   std::vector<PartitionId> ids = shards_[source].partitions[direction];
   if (view_.get_weight(source) > 2 * kLoadControl.min_holder_weight) {
     // A heavy partition would only pass most of the excess on, and its move replays the most input.
-    std::ranges::stable_partition(ids, [this](PartitionId id) { return !is_heavy(id); });
+    std::ranges::stable_partition(ids, [this](PartitionId id) { return !is_far_above_mean(id); });
   }
   for (const PartitionId id : ids) {
     if (layout_.get_level(source, direction) <= level || !has_budget(source, direction, is_urgent)) {
@@ -354,7 +359,7 @@ void MovePlanner::attract_load(ShardId target, LoadDirection direction, double l
       return;
     }
     const PartitionId id = std::ranges::max(ids, {}, [&](PartitionId candidate) {
-      return std::pair(!is_heavy(candidate), layout_.get_level(get_source(candidate), direction));
+      return std::pair(!is_far_above_mean(candidate), layout_.get_level(get_source(candidate), direction));
     });
     direction == kTransmit ? swap_holders(id) : move_backup(id, target);
   }
@@ -390,6 +395,7 @@ void MovePlanner::record_move(PartitionId id, LoadDirection direction, ShardId s
     state.is_moving_heavy_partition |= is_heavy(id) && direction == kReceive;
   }
   has_moved_ = true;
+  moved_fraction_ += (get_load(id) - view_.load->idle_load) / static_cast<double>(partitions_.size());
 }
 
 }  // namespace eagerpipe

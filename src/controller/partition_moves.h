@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <set>
 #include <vector>
 
@@ -20,6 +21,11 @@ class MovePlanner {
 
   const Layout& get_layout() const { return layout_; }
   bool has_moved() const { return has_moved_; }
+  /// The fraction of the role's bytes per second that has moved in this round.
+  double get_moved_fraction() const { return moved_fraction_; }
+  /// Later moves start only while get_moved_fraction() is below `max_fraction`.
+  void limit_moved_fraction(double max_fraction) { max_moved_fraction_ = max_fraction; }
+  bool has_role_budget() const { return moved_fraction_ < max_moved_fraction_; }
   /// Whether `shard` takes part in a move of this round, or in a backfill.
   bool is_moving(ShardId shard) { return shards_[shard].is_moving; }
   /// The level at which the shards can meet. It is below 1 if single partitions keep some shards above it.
@@ -59,6 +65,8 @@ class MovePlanner {
   };
 
   double get_load(PartitionId id) const { return view_.load->get_expected(id); }
+  /// A stream of such a partition probably has a chunk in flight at any time, which a move delays.
+  bool is_far_above_mean(PartitionId id) const;
   bool has_budget(ShardId shard, LoadDirection direction, bool is_urgent);
   bool may_take_load(ShardId shard, LoadDirection direction, bool is_urgent);
   bool may_become_backup(PartitionId id, ShardId target, bool is_urgent);
@@ -80,6 +88,8 @@ class MovePlanner {
   std::map<ShardId, Shard> shards_;
   std::set<PartitionId> frozen_partitions_;
   bool has_moved_ = false;
+  double moved_fraction_ = 0;
+  double max_moved_fraction_ = INFINITY;
 };
 
 }  // namespace eagerpipe

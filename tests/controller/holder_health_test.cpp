@@ -93,19 +93,40 @@ class HolderHealthTest : public RoleFixture {
   Duration now{};
 };
 
-TEST_F(HolderHealthTest, WeightFallsBelowTheServedShareAndOnlyAProbeRaisesIt) {
+TEST_F(HolderHealthTest, WeightFallsBelowTheServedShareAndRisesWithoutAProbe) {
   start_role(3);
   set_link_delay(1, 60ms);
   set_served_share(1, 0.5);
+  ASSERT_EQ(run_for(14s).sum_weights(), 3);
   const RoleView view = run_for(1s);
   EXPECT_DOUBLE_EQ(view.get_weight({1, 0}), 0.4);
   EXPECT_DOUBLE_EQ(view.sum_weights(), 2.4);
   EXPECT_THAT(view.congested_shards, ElementsAre(ShardId{1, 0}));
   set_link_delay(1, 1ms);
-  spare_rates[1] = 3e6;
-  EXPECT_DOUBLE_EQ(run_for(600s).get_weight({1, 0}), 0.4);
-  spare_rates.clear();
-  EXPECT_EQ(run_for(6s).sum_weights(), 3);
+  probe_count = 0;
+  EXPECT_DOUBLE_EQ(run_for(25s).get_weight({1, 0}), 0.4);
+  EXPECT_DOUBLE_EQ(run_for(10s).get_weight({1, 0}), 0.65);
+  EXPECT_EQ(run_for(20s).sum_weights(), 3);
+  EXPECT_EQ(probe_count, 0);
+}
+
+TEST_F(HolderHealthTest, SlowWritesForATenthOfTheTimeLowerNoWeight) {
+  start_role(8);
+  for (int episode = 0; episode < 10; ++episode) {
+    reports[1][0].write_delay = 80ms;
+    ASSERT_EQ(run_for(5s).sum_weights(), 8);
+    reports[1][0].write_delay = 1ms;
+    run_for(45s);
+  }
+}
+
+TEST_F(HolderHealthTest, ImpairmentDoesNotClaimThatARecoveredDiskFails) {
+  start_role(3);
+  reports[0][0].disk_error = "no space";
+  run_for(1s);
+  reports[0][0].disk_error.clear();
+  ASSERT_THAT(list_impaired_nodes_after(5s), ElementsAre(0));
+  EXPECT_EQ(health.describe_impairment(0), "its disk had an error: no space");
 }
 
 TEST_F(HolderHealthTest, IgnoresABriefDelayAndAShardThatServesMoreThanItsShare) {
@@ -125,7 +146,7 @@ TEST_F(HolderHealthTest, LowersManyWeightsAtOnceButImpairsAtMostHalfOfTheNodes) 
   for (NodeId node = 0; node < 6; ++node) {
     reports[node][0].write_delay = 100ms;
   }
-  const RoleView view = run_for(5s);
+  const RoleView view = run_for(11s);
   EXPECT_EQ(std::ranges::count_if(view.observations, &NodeObservation::is_impaired), 5);
   EXPECT_NEAR(view.sum_weights(), 4, 0.1);
 }
@@ -221,7 +242,7 @@ TEST_F(HolderHealthTest, BlamesTwoSlowNodesOfFourAndNotTheirPeers) {
 TEST_F(HolderHealthTest, BlamesThePathIfBothEndsOfASlowLinkPassAProbe) {
   start_role(4);
   set_link_delay(1, 60ms, 2);
-  const RoleView view = run_for(2s);
+  const RoleView view = run_for(16s);
   EXPECT_EQ(view.sum_weights(), 4);
   EXPECT_THAT(view.slow_pairs, ElementsAre(std::pair(NodePair(1, 2), PairState::kSlow)));
   set_link_delay(1, 2s, 2);
@@ -234,7 +255,7 @@ TEST_F(HolderHealthTest, BlamesTheEndOfASlowLinkThatFailsAProbeUnlessBothDo) {
   start_role(4);
   set_link_delay(1, 60ms, 2);
   spare_rates = {{1, 1e3}, {2, 1e3}};
-  EXPECT_EQ(run_for(2s).sum_weights(), 4);
+  EXPECT_EQ(run_for(16s).sum_weights(), 4);
   spare_rates.erase(1);
   const RoleView view = run_for(6s);
   EXPECT_LT(view.get_weight({2, 0}), 0.51);
@@ -300,7 +321,7 @@ TEST_F(HolderHealthTest, ImpairsANodeWithLongWritesAlthoughItServesMoreThanItsSh
 TEST_F(HolderHealthTest, ShortDelayLowersAWeightButImpairsNoNode) {
   start_role(8);
   reports[2][0].write_delay = 40ms;
-  const RoleView view = run_for(9s);
+  const RoleView view = run_for(45s);
   EXPECT_FALSE(view.observations[2].is_impaired);
   EXPECT_LT(view.get_weight({2, 0}), kLoadControl.min_holder_weight);
   reports[2][0].write_delay = 400ms;

@@ -55,6 +55,47 @@ TEST_F(PartitionBalancerTest, InAnOverloadPartitionsMoveOnlyToAShardWithoutAQueu
   EXPECT_GT(count_primaries()[3], 10);
 }
 
+/// Returns the fraction of the partitions whose holders differ.
+double compute_moved_fraction(const std::vector<PartitionInfo>& before, const std::vector<PartitionInfo>& after) {
+  size_t count = 0;
+  for (size_t id = 0; id < before.size(); ++id) {
+    count += before[id].epoch != after[id].epoch ? 1 : 0;
+  }
+  return static_cast<double>(count) / static_cast<double>(before.size());
+}
+
+/// The primaries of half of 40 nodes have a fifth more than their share, and the others a fifth less.
+class MoveBudgetTest : public RoleFixture {
+ protected:
+  void SetUp() override {
+    start(40, 4000);
+    for (const PartitionInfo& partition : partitions) {
+      load.expected.push_back(partition.get_primary().node % 2 == 0 ? 1.2 : 0.8);
+    }
+  }
+
+  double measure_moves_of_one_second() {
+    const std::vector<PartitionInfo> before = partitions;
+    for (int round = 0; round < 1s / kLoadControl.move_interval; ++round) {
+      balance();
+    }
+    return compute_moved_fraction(before, partitions);
+  }
+};
+
+TEST_F(MoveBudgetTest, ShardsWithoutAQueueShareASmallBudget) {
+  const double fraction = measure_moves_of_one_second();
+  EXPECT_GT(fraction, 0.02);
+  EXPECT_LE(fraction, 0.05);
+}
+
+TEST_F(MoveBudgetTest, SlowShardsMayExceedIt) {
+  for (NodeId node = 0; node < 40; node += 2) {
+    weights[node] = 0.9;
+  }
+  EXPECT_GT(measure_moves_of_one_second(), 0.1);
+}
+
 class SinkBalancerTest : public PartitionBalancerTest {
  protected:
   SinkBalancerTest() { role = kSinkRole; }
