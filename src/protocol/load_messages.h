@@ -16,12 +16,8 @@ struct StageSummary {
   float survivor_utilization = 0;
   /// The standing delay of the median shard, including the link to it.
   float standing_delay_s = 0;
-  /// `survivor_utilization` of a stage that has no lost or slow node, and otherwise 0.
-  float intact_survivor_utilization = 0;
 
-  void serialize(auto& archive) {
-    archive(utilization, survivor_utilization, standing_delay_s, intact_survivor_utilization);
-  }
+  void serialize(auto& archive) { archive(utilization, survivor_utilization, standing_delay_s); }
 };
 
 /// From a stage shard to its producers.

@@ -399,9 +399,6 @@ StageSummary summarize_pipeline(PeerLoads peers, size_t node_count, bool has_los
     survivor_utilization /=
         1 - std::max(0.0, visible_fraction * largest_capacity - slowness_loss) / total_node_capacity;
   }
-  const bool is_intact = survivor_utilization > utilization && std::ranges::all_of(used, [&](const PeerLoad* peer) {
-                           return peer->weight * static_cast<double>(used.size()) > 1 - kLoadControl.capacity_margin;
-                         });
   // The peers' summaries are views of the same stages, so their median ignores a peer with slow ports.
   const auto combine = [&](double value, float StageSummary::*field) {
     std::vector<float> values;
@@ -419,8 +416,7 @@ StageSummary summarize_pipeline(PeerLoads peers, size_t node_count, bool has_los
   }
   return {combine(utilization, &StageSummary::utilization),
           combine(survivor_utilization, &StageSummary::survivor_utilization),
-          combine(compute_lower_median(std::move(delays_s)), &StageSummary::standing_delay_s),
-          combine(is_intact ? survivor_utilization : 0, &StageSummary::intact_survivor_utilization)};
+          combine(compute_lower_median(std::move(delays_s)), &StageSummary::standing_delay_s)};
 }
 
 }  // namespace eagerpipe

@@ -26,7 +26,6 @@ bool has_changed(const LoadReport& previous, const LoadReport& current) {
          differs(previous.downstream.standing_delay_s, current.downstream.standing_delay_s, target_s) ||
          differs(previous.downstream.utilization, current.downstream.utilization, 1) ||
          differs(previous.downstream.survivor_utilization, current.downstream.survivor_utilization, 1) ||
-         differs(previous.downstream.intact_survivor_utilization, current.downstream.intact_survivor_utilization, 1) ||
          (previous.input_ratio > 0) != (current.input_ratio > 0) || previous.stream_count != current.stream_count ||
          previous.new_stream_count != current.new_stream_count ||
          previous.has_room_for_state != current.has_room_for_state || previous.has_next_hop != current.has_next_hop ||
