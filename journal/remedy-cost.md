@@ -34,6 +34,9 @@ had lasted. `balancing/cold_start` simulates that. The table has a larger versio
 | No refusal for lack of headroom | 367/2,398 | 1.7% |
 | **Chosen:** also no limit until a stage's backlog is 1.5 s, or has grown for 4 s | 40/248 | 0 |
 
+A delay of 1 or 4 s before a lack of ingress CPU time starts a limit was tried too. It lengthened a stall in a test from under 5.5 s to 5.7 and 5.9 s,
+and had no measured gain, so it was dropped.
+
 The stages serve established streams first, so an earlier limit protected nobody. The queue before the log has no scheduler, so its limit
 still starts after 0.6 s. An earlier attempt to refuse nothing in a cold start had [stalled `initial_overload_stage`](admission.md) for 10 to 20 s.
 That scenario now stalls for 5.7 s, and the overload of twice the capacity for 10.8 s instead of 48.
@@ -56,11 +59,12 @@ average network delays gave it a port capacity.
 | Each row adds to the previous; 18 s of pauses at 1 Gb/s | Ejections | Stream moves | False port limits | p99, ms | Longest stall |
 | --- | --- | --- | --- | --- | --- |
 | 0.3.0 | 102 | 1,090 | Not counted | 630/694 | 1.40 s |
-| One slow interval counts at the usual rate; an excess without a queue must add up | 0 | 146 | 12 | 636/653 | 1.25 s |
+| One slow interval counts at the usual rate; an excess without a queue must add up to 0.5 s of demand | 0 | 146 | 12 | 636/653 | 1.25 s |
 | No port estimate for 0.7 s after a late timer | 0 | 180 | 0 | 654/581 | 1.12 s |
 | No control at all (`static_hash`) | 0 | 0 | | 594/586 | 1.13 s |
 
-No timeout changed. With slowness of 1 to 5 s, where moves help, the p99 is 24/248 ms against 28/193 in 0.3.0.
+No timeout changed. The rule that an excess must add up was deleted again: it only made small moves late, and without it the case of the first table
+has 458/509 ms, 175 moves and no ejection. With slowness of 1 to 5 s, where moves help, the p99 is 25/189 ms against 28/193 in 0.3.0.
 
 ## Holder weights
 
@@ -73,9 +77,19 @@ A shard's or link's delay beyond the tolerated one is now integrated, with a dec
 | 0.15 | 657/3,710 | 4,300 | 64 |
 | 0.5 | 172/231 | 250 | 2 |
 | 1.5 | 171/239 | 81 | 0 |
-| **Chosen:** 0.5, and a shard whose streams fall behind is charged 1 s of delay | 172/242 | 811 | 5 |
+| 0.5, and a shard with any stream that falls behind is charged 1 s of delay | 170/265 | 1,038 | 6 |
 
 With 0.5 alone, bulk transfers behind a primary with 80 ms writes took 14 s instead of under 10: flow control keeps their queue at the tap.
+The charge fixed that, but failed on the case of the first table, where slow stages and pairs make some streams late too.
+
+| Version, on that case | p99, ms | Partition moves | Weight changes |
+| --- | --- | --- | --- |
+| The charge for any late stream | 1,638/15,852 | 9,426 | 72 |
+| **Chosen:** only if 90% of the shard's load is late; a remedy halves the evidence | 209/612 | 1,445 | 14 |
+| The same, but a remedy clears it | 201/742 | 1,235 | 12 |
+| Also a cost of 1 | 212/721 | 398 | 2 |
+
+The last two would take longer to empty a node that stays slow.
 A weight now rises by itself, which deleted the probes of serving nodes. The price is that a node which stays slow is overloaded again, at
 intervals that double up to 160 s. That was not measured.
 

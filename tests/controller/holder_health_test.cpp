@@ -145,8 +145,9 @@ TEST_F(HolderHealthTest, LowersManyWeightsAtOnceButImpairsAtMostHalfOfTheNodes) 
   start_role(10);
   for (NodeId node = 0; node < 6; ++node) {
     reports[node][0].write_delay = 100ms;
+    spare_rates[node] = 1;
   }
-  const RoleView view = run_for(11s);
+  const RoleView view = run_for(28s);
   EXPECT_EQ(std::ranges::count_if(view.observations, &NodeObservation::is_impaired), 5);
   EXPECT_NEAR(view.sum_weights(), 4, 0.1);
 }
@@ -257,7 +258,7 @@ TEST_F(HolderHealthTest, BlamesTheEndOfASlowLinkThatFailsAProbeUnlessBothDo) {
   spare_rates = {{1, 1e3}, {2, 1e3}};
   EXPECT_EQ(run_for(16s).sum_weights(), 4);
   spare_rates.erase(1);
-  const RoleView view = run_for(6s);
+  const RoleView view = run_for(10s);
   EXPECT_LT(view.get_weight({2, 0}), 0.51);
   EXPECT_EQ(view.get_weight({1, 0}), 1);
   EXPECT_THAT(view.slow_pairs, IsEmpty());
@@ -321,7 +322,7 @@ TEST_F(HolderHealthTest, ImpairsANodeWithLongWritesAlthoughItServesMoreThanItsSh
 TEST_F(HolderHealthTest, ShortDelayLowersAWeightButImpairsNoNode) {
   start_role(8);
   reports[2][0].write_delay = 40ms;
-  const RoleView view = run_for(45s);
+  const RoleView view = run_for(70s);
   EXPECT_FALSE(view.observations[2].is_impaired);
   EXPECT_LT(view.get_weight({2, 0}), kLoadControl.min_holder_weight);
   reports[2][0].write_delay = 400ms;
