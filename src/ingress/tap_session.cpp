@@ -360,6 +360,7 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   // A tap that catches up after a stall yields to those that were not affected (P3).
   const bool has_tap_backlog =
       wait_start_time_ || stream_->get_log().get_accepted_position().next_sequence < chunk.sequence;
+  has_stalled_ = has_stalled_ || has_lost_backup_recently();
   const bool is_catching_up = has_stalled_ && has_tap_backlog && ingress_.get_routing_settings().is_recovery_paced;
   has_stalled_ = has_stalled_ && (has_tap_backlog || stream_->is_recovering());
   stream_->set_tap_catching_up(is_catching_up);
@@ -458,6 +459,11 @@ bool TapSession::has_waited_for_failover() const {
   return wait_start_time_ && stream_ != nullptr &&
          context.loop.get_time() - *wait_start_time_ > kLoadControl.max_backlog_time &&
          !context.map.get().ingress_partitions[stream_->get_log().get_partition()].has_complete_backup();
+}
+
+bool TapSession::has_lost_backup_recently() const {
+  const std::optional<TimePoint> time = ingress_.get_log().find_substitution_time(stream_->get_log().get_partition());
+  return time && ingress_.get_context().loop.get_time() - *time < kLoadControl.partition_smoothing_time;
 }
 
 bool TapSession::is_backup_stalled(const ChunkInfo& chunk) const {

@@ -61,6 +61,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   void begin_catch_up();
   /// The current item has waited long, and its partition has lost a holder. A mere shortage demotes no stream.
   bool has_waited_for_failover() const;
+  /// A standby has spared the stream a stall, but its second copy burdens a node until the controller has rebalanced.
+  bool has_lost_backup_recently() const;
   bool is_backup_stalled(const ChunkInfo& chunk) const;
   Outcome reject(StreamRefused::Cause cause, const std::string& message);
   Outcome reject_invalid(const std::string& message) { return reject(StreamRefused::Cause::kInvalidRequest, message); }

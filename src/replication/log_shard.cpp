@@ -204,6 +204,9 @@ class MappedLogShard final : public LogShard {
   Duration get_replication_delay(PartitionId partition) const override {
     return primary_->get_replication_delay(partition);
   }
+  std::optional<TimePoint> find_substitution_time(PartitionId partition) const override {
+    return primary_->find_substitution_time(partition);
+  }
   Duration get_replication_queue_delay(PartitionId partition) const override {
     return primary_->get_replication_queue_delay(partition);
   }

@@ -68,6 +68,9 @@ class Primary final : private FollowerLinkHandler {
   bool is_follower_stalled(PartitionId partition, Duration min_duration) const;
   Duration get_replication_delay(PartitionId partition) const;
   Duration get_replication_queue_delay(PartitionId partition) const;
+  std::optional<TimePoint> find_substitution_time(PartitionId partition) const {
+    return partitions_[partition].substitution_time;
+  }
   /// The standing delay that more than half of the links in use reach. One slow follower of several cannot raise it.
   Duration get_follower_delay() const;
   bool has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const;
@@ -115,6 +118,7 @@ class Primary final : private FollowerLinkHandler {
     /// Of the latest request for a proof of leadership, and of the latest one that is answered.
     TimePoint proof_request_time;
     TimePoint proof_time;
+    std::optional<TimePoint> substitution_time;
 
     auto get_awaited_replicas() const { return replicas | std::views::filter(&Replica::is_awaited); }
   };

@@ -45,6 +45,9 @@ void Primary::choose_followers(PartitionId partition) {
     if (first_usable != replicas.end()) {
       is_awaited = first_usable->is_standby ? &replica == first_usable : is_awaited && !replica.is_stalled;
     }
+    if (is_awaited && replica.is_standby) {
+      partitions_[partition].substitution_time = context_.loop.get_time();
+    }
     if (std::exchange(replica.is_awaited, is_awaited) != is_awaited) {
       transfers_.has_follower_unblocked = true;
       resume_task_.schedule();

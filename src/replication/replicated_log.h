@@ -130,6 +130,8 @@ class ReplicatedLog {
   virtual Duration get_replication_delay(PartitionId /*partition*/) const { return {}; }
   /// The part of that delay which neither the holder's disk nor its distance explains.
   virtual Duration get_replication_queue_delay(PartitionId /*partition*/) const { return {}; }
+  /// When a standby last got the partition's payloads instead of a stalled backup, if ever under this primary.
+  virtual std::optional<TimePoint> find_substitution_time(PartitionId /*partition*/) const { return {}; }
   /// Whether every holder of the partition has room for `byte_count` more bytes of SpaceClass::kData.
   virtual bool has_space(PartitionId partition, uint64_t byte_count) const = 0;
   /// Reserves log space for the entry and `payload_bytes`. Null if a holder is too full.
