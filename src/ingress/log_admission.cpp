@@ -293,6 +293,10 @@ std::string_view LogAdmission::check_retained_bytes(IngressStream& stream, uint6
   if (stream.get_routes().is_waiting_for_sink() || usage.exceeds_percent(max_percent, chunk_bytes)) {
     return kLogFullReason;
   }
+  // The reserve is for stage state. A backlog drains without it, and would keep the tenant's other streams out (P3).
+  if (!is_negligible(stream.get_backlog_bytes()) && compute_relative_wait(stream, context_.loop.get_time()) < 1) {
+    return kLogFullReason;
+  }
   if (!try_claim_reserve(stream, chunk_bytes) || !try_claim_holders(stream, chunk_bytes, usage)) {
     return kLogFullReason;
   }
