@@ -109,9 +109,10 @@ class Election final : public VoteHandler, public PromiseHandler {
     std::vector<Voter> voters;
     /// The primary whose silence has caused this candidacy, if any.
     ShardId silent_shard;
-    /// The ticks since the phase began or the copy last changed, and its end position then.
+    /// The ticks since the phase began or last made progress, and the copy's end position and offers then.
     uint32_t idle_tick_count = 0;
     LogPosition end_position = 0;
+    size_t offer_count = 0;
   };
 
   struct WaitingPrepare {

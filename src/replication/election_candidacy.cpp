@@ -284,7 +284,11 @@ void Election::watch_candidacy(PartitionId partition, Candidacy& candidacy) {
   Partition& state = partitions_[partition];
   const bool is_voting = candidacy.phase == Candidacy::Phase::kVoting;
   const LogPosition end_position = store_.get_partition(partition).end_position;
-  const bool has_progressed = std::exchange(candidacy.end_position, end_position) != end_position && !is_voting;
+  // An offer needs a new link, which can take most of the timeout on a shard that is short of CPU time.
+  const size_t offer_count = std::max(candidacy.offer_count, restorer_.count_offers(partition));
+  const bool has_new_offer = std::exchange(candidacy.offer_count, offer_count) != offer_count;
+  const bool has_progressed =
+      (std::exchange(candidacy.end_position, end_position) != end_position || has_new_offer) && !is_voting;
   candidacy.idle_tick_count = has_progressed ? 0 : candidacy.idle_tick_count + 1;
   state.leaderless_tick_count = has_progressed ? 0 : state.leaderless_tick_count;
   // A voting phase that nobody has outbid keeps its term, so that a long outage does not use up the epoch's terms.

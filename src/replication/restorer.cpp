@@ -101,6 +101,11 @@ uint32_t Restorer::get_epoch(PartitionId partition) const {
   return restore == restores_.end() ? 0 : restore->second.epoch;
 }
 
+size_t Restorer::count_offers(PartitionId partition) const {
+  const auto restore = restores_.find(partition);
+  return restore == restores_.end() ? 0 : restore->second.offers.size();
+}
+
 std::vector<ShardId> Restorer::list_merged_sources(PartitionId partition) const {
   std::vector<ShardId> sources;
   const auto restore = restores_.find(partition);

@@ -30,6 +30,7 @@ class Restorer {
   void start_election_merge(PartitionId partition, uint32_t term, std::vector<ShardId> sources,
                             std::function<void()> on_merged);
   void end_election_merge(PartitionId partition);
+  size_t count_offers(PartitionId partition) const;
   /// Asks for the entries that have been found corrupt since the last merge.
   void run_tick();
   /// The Manifest::term of the offers. 0 unless this shard restores the partition.
