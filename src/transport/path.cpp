@@ -89,8 +89,9 @@ void PathEstimator::limit_rate(TimePoint now, const PathEstimator& other) {
   sample_time_ = now;
 }
 
-void PathEstimator::tick(TimePoint now, double best_rate, double window_factor) {
+void PathEstimator::tick(TimePoint now, double best_rate, double window_factor, double min_window_factor) {
   window_factor_ = window_factor;
+  min_window_factor_ = min_window_factor;
   min_frame_bytes_ =
       std::clamp(static_cast<size_t>(4 * kSmallFrameBytes * get_rate() / best_rate), kMinFrameBytes, kSmallFrameBytes);
   burst_bytes_ -= burst_bytes_ / 4;
@@ -106,7 +107,8 @@ void PathEstimator::tick(TimePoint now, double best_rate, double window_factor) 
 size_t PathEstimator::get_window_bytes() const {
   // The paths to a very slow port share it, and the receiver holds the other paths' frames back for all of their
   // queues.
-  const size_t min_bytes = min_frame_bytes_ * (min_frame_bytes_ == kMinFrameBytes ? 1 : 3);
+  const size_t min_bytes =
+      min_frame_bytes_ * (min_frame_bytes_ == kMinFrameBytes ? 1 : static_cast<size_t>(3 * min_window_factor_));
   const double rate = std::max(get_rate() * window_factor_, peak_rate_);
   const double queue_bytes = is_rate_overstated_ ? 0 : rate * kTargetQueueSeconds;
   return std::min(std::max(static_cast<size_t>(queue_bytes) + 2 * burst_bytes_, min_bytes), max_window_bytes_);

@@ -34,8 +34,9 @@ class PathEstimator {
   void start_slowly(bool is_congested) {
     max_window_bytes_ = min_window_bytes_ = is_congested ? kMaxChannelMessageBytes : kSlowPathWindowBytes;
   }
-  /// `best_rate` is that of the link's fastest path. `window_factor` lengthens the target queue.
-  void tick(TimePoint now, double best_rate, double window_factor = 1);
+  /// `best_rate` is that of the link's fastest path. `window_factor` lengthens the target queue, and
+  /// `min_window_factor` widens the smallest window.
+  void tick(TimePoint now, double best_rate, double window_factor = 1, double min_window_factor = 1);
 
   /// The unacknowledged bytes.
   size_t get_flight_bytes() const { return flight_bytes_; }
@@ -74,6 +75,7 @@ class PathEstimator {
   /// The last sample was longer than a sample may be, so the rate is overstated, and probing raises it further.
   bool is_rate_overstated_ = false;
   double window_factor_ = 1;
+  double min_window_factor_ = 1;
   /// A decaying maximum.
   size_t burst_bytes_ = 0;
   /// When the bytes in flight are expected to have drained.

@@ -313,7 +313,8 @@ void PeerLink::tick_paths(Duration elapsed) {
   }
   for (Path& path : paths_) {
     if (path.connection) {
-      path.estimator.tick(context_.loop.get_time(), best_rate, context_.get_lag_factor());
+      path.estimator.tick(context_.loop.get_time(), best_rate, context_.get_lag_factor(),
+                          context_.get_min_window_factor());
       tick_path(path, elapsed);
     }
   }

@@ -18,6 +18,8 @@ constexpr double kUsualQueueBytes = 2U << 20;
 constexpr int kLimitedTickCount = 3;
 /// The longest that a loop which is not short of CPU time sleeps between polls.
 constexpr Duration kNormalReadDelay = 1500us;
+/// A busy loop batches its work, which delays a tick by up to this time.
+constexpr Duration kNormalTickDelay = 15ms;
 constexpr double kMaxLagFactor = 4;
 /// Recovery may send this much per tick even if live traffic sends nothing.
 constexpr int64_t kMinRecoveryBytesPerTick = 256U << 10;
@@ -111,6 +113,10 @@ void ShardContext::request_tick(Duration interval) {
 
 double ShardContext::get_lag_factor() const {
   return std::clamp(to_seconds(read_delay) / to_seconds(kNormalReadDelay), 1.0, kMaxLagFactor);
+}
+
+double ShardContext::get_min_window_factor() const {
+  return std::clamp(to_seconds(tick_delay) / to_seconds(kNormalTickDelay), 1.0, kMaxLagFactor);
 }
 
 void ShardContext::wait_for_release(Reserve reserve) {

@@ -67,6 +67,9 @@ struct ShardContext {
   /// Otherwise input waits, leaves the cache and costs still more time; see journal/data-path-cost.md.
   double get_lag_factor() const;
   bool is_lagging() const { return get_lag_factor() > 1; }
+  /// From 1 to 4. A window is refilled at most once per iteration of the loop. If these are long, the smallest window
+  /// would limit a saturated shard's links, and it would spend its CPU time on the fixed costs of each iteration.
+  double get_min_window_factor() const;
   /// Makes `serve_task` run when `reserve` next shrinks.
   void wait_for_release(Reserve reserve);
   /// Closes `connection` now, and destroys it once its callbacks have returned.
@@ -99,6 +102,8 @@ struct ShardContext {
   BatchPolicy batch_policy{loop, settings.max_batch_interval};
   /// How long recent data frames have waited in their sockets.
   Duration read_delay{};
+  /// How late recent ticks have been while the loop was saturated.
+  Duration tick_delay{};
 
   TimePoint next_tick_time = TimePoint::max();
   Timer tick_timer;

@@ -113,7 +113,9 @@ class Transport::Implementation {
     // Timeouts count only the time in which this process ran, so after a pause it reads before it blames its peers.
     const TimePoint now = context.loop.get_time();
     const Duration elapsed = std::min<Duration>(now - std::exchange(last_tick_time_, now), 2 * kTickInterval);
-    context.next_tick_time = TimePoint::max();
+    const Duration delay = now - std::min(now, std::exchange(context.next_tick_time, TimePoint::max()));
+    const bool is_loop_saturated = context.loop.measure_utilization() > kSaturatedUtilization;
+    context.tick_delay = is_loop_saturated ? (context.tick_delay + delay) / 2 : 0s;
     context.send_loads.update(context.port_statuses, &PortStatus::sent_bytes);
     context.receive_loads.update(context.port_statuses, &PortStatus::received_bytes);
     context.input_reserve.update_stream_window();
