@@ -284,7 +284,7 @@ void Election::watch_candidacy(PartitionId partition, Candidacy& candidacy) {
   Partition& state = partitions_[partition];
   const bool is_voting = candidacy.phase == Candidacy::Phase::kVoting;
   const LogPosition end_position = store_.get_partition(partition).end_position;
-  // An offer needs a new link, which can take most of the timeout on a shard that is short of CPU time.
+  // An offer may need a new link, which can take most of the timeout on a shard that is short of CPU time.
   const size_t offer_count = std::max(candidacy.offer_count, restorer_.count_offers(partition));
   const bool has_new_offer = std::exchange(candidacy.offer_count, offer_count) != offer_count;
   const bool has_progressed =

@@ -58,8 +58,6 @@ struct TransferContext {
   StepQueue& steps;
   /// Runs when a channel may be able to send or read more.
   std::function<void()> on_progress;
-  /// A restore may use more of its target's log than a backfill, because its partition is unavailable until it ends.
-  SpaceLimit backfill_limit = SpaceLimit::kBackfill;
   WriterId next_writer = 1;
   /// Read for transfers but not yet sent.
   size_t in_flight_bytes = 0;

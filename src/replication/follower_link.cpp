@@ -59,8 +59,9 @@ LogUsage FollowerLink::get_usage() const {
   if (!space_) {
     return {};
   }
-  const uint64_t sent_bytes =
-      live_channel_->get_sent_charge_bytes() + (backfill_channel_ ? backfill_channel_->get_sent_charge_bytes() : 0);
+  const uint64_t sent_bytes = live_channel_->get_sent_charge_bytes() +
+                              (backfill_channel_ ? backfill_channel_->get_sent_charge_bytes() : 0) +
+                              (offer_channel_ ? offer_channel_->get_sent_charge_bytes() : 0);
   const uint64_t unconfirmed_bytes = sent_bytes - space_->received_charge_bytes;
   return {space_->used_bytes + unconfirmed_bytes, get_space_bytes(space_->limit_bytes, SpaceLimit::kData)};
 }
@@ -87,13 +88,24 @@ EntryChannel& FollowerLink::get_backfill_channel() {
   return *backfill_channel_;
 }
 
+EntryChannel& FollowerLink::get_offer_channel() {
+  if (!offer_channel_) {
+    offer_channel_.emplace(transfers_, *link_, TrafficClass::kLive, true, [this] { close(); });
+  }
+  return *offer_channel_;
+}
+
 void FollowerLink::run_transfers() {
   // Nothing commits until the tail is sent, so only the follower may refuse it.
   live_channel_->run_transfers([](uint64_t /*charge_bytes*/) { return true; });
+  if (offer_channel_) {
+    offer_channel_->run_transfers(
+        [this](uint64_t charge_bytes) { return has_space(charge_bytes, SpaceLimit::kFollowerData); });
+  }
   is_backfill_blocked_ = false;
   if (backfill_channel_) {
     backfill_channel_->run_transfers([this](uint64_t charge_bytes) {
-      is_backfill_blocked_ = !has_space(charge_bytes, transfers_.backfill_limit);
+      is_backfill_blocked_ = !has_space(charge_bytes, SpaceLimit::kBackfill);
       return !is_backfill_blocked_;
     });
   }
@@ -240,6 +252,7 @@ void FollowerLink::on_message(MessageType type, ByteView body) {
 }
 
 void FollowerLink::close() {
+  offer_channel_.reset();
   backfill_channel_.reset();
   live_channel_.reset();
   link_.reset();

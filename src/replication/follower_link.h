@@ -73,6 +73,8 @@ class FollowerLink final : private LinkHandler {
   Duration get_base_delay() const { return 2 * sync_delay_ + (is_open() ? link_->get_base_round_trip() : 0s); }
   EntryChannel& get_live_channel() { return *live_channel_; }
   EntryChannel& get_backfill_channel();
+  /// For the entries of offers. Their partitions' streams stall meanwhile, so it does not yield like a backfill.
+  EntryChannel& get_offer_channel();
   void run_transfers();
   /// Sends the manifest of this shard's copy, in steps. While Session::is_listing, the copy may only gain later
   /// entries.
@@ -111,6 +113,7 @@ class FollowerLink final : private LinkHandler {
   std::unique_ptr<Link> link_;
   std::optional<EntryChannel> live_channel_;
   std::optional<EntryChannel> backfill_channel_;
+  std::optional<EntryChannel> offer_channel_;
   bool is_backfill_blocked_ = false;
   MessageAssembler assembler_;
   WriterId first_writer_ = 0;

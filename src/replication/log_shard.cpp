@@ -77,7 +77,7 @@ class MappedLogShard final : public LogShard {
     primary_.emplace(context, store_, steps_, table,
                      routing.is_recovery_paced ? TrafficClass::kExcess : TrafficClass::kLive);
     restorer_.emplace(context, store_, steps_, table);
-    restore_source_.emplace(context, store_, steps_);
+    restore_source_.emplace(*primary_);
     follower_.emplace(context, store_, steps_, *restorer_, table);
     election_.emplace(context, store_, steps_, table, *primary_, *follower_, *restorer_, *restore_source_);
     dropper_.emplace(context, store_, steps_, table);

@@ -216,6 +216,7 @@ bool Primary::is_follower_stalled(PartitionId partition, Duration min_duration) 
 }
 
 void Primary::on_update(const FollowerLink& link, const FollowerUpdate& update) {
+  offer_handler_->on_update(link, update);
   for (const MissingEntries& missing : update.missing) {
     if (Replica* replica = find_replica(missing.partition, missing.session); replica && !replica->is_streaming()) {
       send_missing_entries(*replica, missing);
@@ -261,6 +262,7 @@ void Primary::on_link_ready(FollowerLink& link) {
 }
 
 void Primary::on_link_lost(FollowerLink& link) {
+  offer_handler_->on_link_lost(link);
   for (size_t partition = 0; partition < partitions_.size(); ++partition) {
     for (Replica& replica : partitions_[partition].replicas) {
       if (replica.link.get() == &link) {

@@ -35,6 +35,8 @@ class Primary final : private FollowerLinkHandler {
 
   void set_handler(LogHandler& handler) { handler_ = &handler; }
   void set_promise_handler(PromiseHandler& handler) { promise_handler_ = &handler; }
+  /// `handler` has its own sessions on the links, and gets all their updates and losses too.
+  void set_offer_handler(FollowerLinkHandler& handler) { offer_handler_ = &handler; }
   /// Starts or continues leading, with the other holders of the map as followers. The copy has every committed entry.
   /// `silent_shard` is a follower that is known to be stalled, or invalid.
   void start_term(PartitionId partition, uint32_t term, ShardId silent_shard);
@@ -43,6 +45,7 @@ class Primary final : private FollowerLinkHandler {
   void stop_leading(PartitionId partition);
   /// The link to any listed process, which a candidate shares with the sessions that follow its election.
   std::shared_ptr<FollowerLink> get_link(const Holder& holder) { return links_.get_link(holder); }
+  SessionId create_session_id() { return next_session_++; }
   void handle_disk_progress();
   /// Reconnects, repeats rejected sessions, sends heartbeats, measures delays and replaces stalled followers.
   void run_tick();
@@ -168,6 +171,7 @@ class Primary final : private FollowerLinkHandler {
   const PartitionTable table_;
   LogHandler* handler_ = nullptr;
   PromiseHandler* promise_handler_ = nullptr;
+  FollowerLinkHandler* offer_handler_ = nullptr;
   Task resume_task_;
   TransferContext transfers_;
   FollowerLinkSet links_;

@@ -2,12 +2,6 @@
 
 namespace eagerpipe::replication {
 
-RestoreSource::RestoreSource(const ShardContext& context, LogStore& store, StepQueue& steps)
-    : transfer_task_(context.loop, [this] { links_.run_transfers(); }),
-      transfers_{store, context.pool, steps, [this] { transfer_task_.schedule(); }, SpaceLimit::kFollowerData},
-      // The partition's streams stall until the restore ends, so it does not yield like a backfill.
-      links_(context, transfers_, *this, TrafficClass::kLive) {}
-
 void RestoreSource::apply_assignment(PartitionId partition, const PartitionInfo* assignment) {
   assignment != nullptr ? start_offer(partition, assignment->epoch, 0, assignment->holders[0])
                         : end_offer(partition, false);
@@ -24,7 +18,7 @@ void RestoreSource::end_election_offer(PartitionId partition) {
 void RestoreSource::start_offer(PartitionId partition, uint32_t term, uint32_t round, const Holder& target) {
   if (Offer& offer = offers_[partition]; offer.term != term || offer.round != round) {
     end_session(offer.session);
-    start_session(partition, offer = {term, round, links_.get_link(target)});
+    start_session(partition, offer = {term, round, primary_.get_link(target)});
   }
 }
 
@@ -37,21 +31,17 @@ void RestoreSource::end_offer(PartitionId partition, bool is_for_candidate) {
 }
 
 void RestoreSource::run_tick() {
-  links_.run_tick();
   for (auto& [partition, offer] : offers_) {
     if (!offer.session) {
       start_session(partition, offer);
     }
-  }
-  if (!offers_.empty()) {
-    transfer_task_.schedule();
   }
 }
 
 void RestoreSource::on_update(const FollowerLink& /*link*/, const FollowerUpdate& update) {
   for (const MissingEntries& missing : update.missing) {
     if (const Offer* offer = find_offer(missing.partition, missing.session)) {
-      offer->link->get_backfill_channel().send_backfill(offer->session, missing.ranges);
+      offer->link->get_offer_channel().send_backfill(offer->session, missing.ranges);
     }
   }
   for (const SessionIndex& rejection : update.rejections) {
@@ -59,7 +49,6 @@ void RestoreSource::on_update(const FollowerLink& /*link*/, const FollowerUpdate
       end_session(offer->session);
     }
   }
-  transfer_task_.schedule();
 }
 
 void RestoreSource::on_link_lost(FollowerLink& link) {
@@ -72,7 +61,7 @@ void RestoreSource::on_link_lost(FollowerLink& link) {
 
 void RestoreSource::start_session(PartitionId partition, Offer& offer) {
   if (offer.link->is_open()) {
-    offer.session = offer.link->start_session(partition, offer.term, next_session_++, PayloadScope::kAll);
+    offer.session = offer.link->start_session(partition, offer.term, primary_.create_session_id(), PayloadScope::kAll);
     offer.session->is_offer = true;
   }
 }

@@ -2,22 +2,23 @@
 
 #include <map>
 
-#include "replication/follower_link.h"
+#include "replication/primary.h"
 
 namespace eagerpipe::replication {
 
 /// Offers this shard's copies to the candidates and to the holders that restore their partitions, and sends the entries
-/// that those ask for. The copies do not change meanwhile, because they follow no primary.
+/// that those ask for. The copies do not change meanwhile, because they follow no primary. It uses the links of the
+/// Primary, because a new one takes many round trips, in which the partition's streams stall.
 class RestoreSource final : private FollowerLinkHandler {
  public:
-  RestoreSource(const ShardContext& context, LogStore& store, StepQueue& steps);
+  explicit RestoreSource(Primary& primary) : primary_(primary) { primary.set_offer_handler(*this); }
 
   /// Starts, continues or, with null, stops offering the partition to `assignment->holders[0]`.
   void apply_assignment(PartitionId partition, const PartitionInfo* assignment);
   /// Starts or continues offering the partition. A new `round` sends the manifest again.
   void offer_to_candidate(PartitionId partition, uint32_t term, uint32_t round, const Holder& candidate);
   void end_election_offer(PartitionId partition);
-  /// Reconnects, and repeats the sessions that have ended.
+  /// Repeats the sessions that have ended.
   void run_tick();
 
  private:
@@ -39,11 +40,8 @@ class RestoreSource final : private FollowerLinkHandler {
   /// Null if the session has ended.
   Offer* find_offer(PartitionId partition, SessionId session);
 
-  Task transfer_task_;
-  TransferContext transfers_;
-  FollowerLinkSet links_;
+  Primary& primary_;
   std::map<PartitionId, Offer> offers_;
-  SessionId next_session_ = 1;
 };
 
 }  // namespace eagerpipe::replication
