@@ -174,3 +174,22 @@ ends when a backup has stalled for 600 ms. `ingress_overload` still passed 16 of
 
 In seed 26063521, an idle shard refused new streams for 45 s. Late timers kept its limit from growing, and each refusal prolonged the limit, which
 was three times the admitted rate. Such a limit now ends 4 s after the last shortage.
+
+## Starved streams on ingress nodes without CPU time
+
+With all ingress CPUs 300 times slower (`IngressCpuOverloadStarvesNoStream`), 7 of 12 seeds had a stall of over 10 s. The guess was
+that admission refused too little or chose the wrong streams. A trace of each chunk showed that they waited for replication and for
+partition moves, in a loop whose iterations took 0.15 to 1 s.
+
+| Change, cumulative | Seeds of 24 over 10 s | Maximum | Delivered |
+| --- | --- | --- | --- |
+| Rejected, alone: sessions whose next result is overdue write one chunk before all others | 15 | 18.4 s | 10.6 Mb/s |
+| The smallest window is 4 times wider in a saturated loop. Links had carried 96 KiB per round trip of 0.3 s. | 4 | 13.6 s | 16 Mb/s |
+| Rejected: 8 times | 6 | 14.1 s | 16.5 Mb/s |
+| A voter's offer counts as progress. A swap's candidate had given up just before the tail arrived. | 4 | 14.6 s | Not measured |
+| Offers use the primary's links. A new link had taken 2 to 5 s. | 1 | 10.8 s | 15.6 Mb/s |
+
+The controller's placement changed between the third row and the fourth. Simulated sockets report no arrival times, so the lag factor
+stays at 1 there, and a busy peer looks like a slow port. The gain on real sockets is therefore probably smaller; it was not measured.
+
+In the remaining seed, new feedback links to the slow shard fail, so routes are reset and the node is excluded.

@@ -56,6 +56,11 @@ such stops for one chunk. `ResultsStarveNoFenceAndNoReleaseInSinkLog` reached it
 rules above, and on 17 with them. Serving a chunk first once it has waited 2 s leaves 9, and 6 if a session with a
 congested backup is left out. A sevenfold weight for every stream without a backlog left 9, but changes far more schedules.
 
+The reserve also went to streams that retained only a backlog. One of them put 2.9 MB into a log of 5 MB, and 29 others were
+refused for 1.3 s. The standby was suspected, because the stall of 1.8 s appeared with it, but it had only changed the schedule. Now a
+stream with a backlog gets none of the reserve while another of its tenant has waited longer. Over 16 seeds the longest stall of
+`StreamsOfATenantTakeTurnsAtAFullLog` is 0.9 to 1.2 s, and once 1.5 s.
+
 ## Open streams
 
 Two deadlocks appeared only with 6,000 streams open at once. Their records alone filled the log, because a tenant without a

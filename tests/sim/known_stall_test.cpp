@@ -47,8 +47,7 @@ TEST(StallTest, FailoverOfEveryRoleUnderHighLoadKeepsTheStallLimit) {
   }
 }
 
-TEST(StallTest, IngressCpuOverloadStarvesNoStream) {
-  const bench::Report report = run_patched_scenario(R"({
+constexpr std::string_view kIngressCpuOverloadPatch = R"({
     "duration_s": 15, "drain_timeout_s": 60, "partition_count": 128,
     "nodes": {
       "ingress": {"count": 3, "port_rates_mbit_s": [1000], "log_limit_bytes": 1073741824}},
@@ -57,10 +56,22 @@ TEST(StallTest, IngressCpuOverloadStarvesNoStream) {
       {"name": "elephant", "count": 4, "total_mbit_s": 30, "max_chunk_bytes": 400000, "flush_interval_ms": 1000}],
     "faults": [
       {"at_s": 2, "action": "slow_cpu", "cost_factor": 300, "target": {"roles": ["ingress"], "select": "first",
-       "nodes_per_role": 3}}]})");
-  ASSERT_GT(report["metrics"]["busy_reply_count"], 0);
-  const double stall_s = report["metrics"]["max_stall_s"];
-  EXPECT_LE(stall_s, 10);
+       "nodes_per_role": 3}}]})";
+
+TEST(StallTest, IngressCpuOverloadStarvesNoStream) {
+  for (int seed_offset = 0; seed_offset < 3; ++seed_offset) {
+    const bench::Report report = run_patched_scenario(kIngressCpuOverloadPatch, spdlog::level::off, seed_offset);
+    ASSERT_GT(report["metrics"]["busy_reply_count"], 0);
+    const double stall_s = report["metrics"]["max_stall_s"];
+    EXPECT_LE(stall_s, 10) << "seed offset " << seed_offset;
+  }
+}
+
+// With this seed, the sinks' handshakes with one ingress shard time out.
+TEST(KnownIssue, NewLinksToOverloadedIngressKeepTheStallLimit) {
+  const double stall_s =
+      run_patched_scenario(kIngressCpuOverloadPatch, spdlog::level::off, 7)["metrics"]["max_stall_s"];
+  expect_timing_dependent_failure([&] { EXPECT_LE(stall_s, 10); });
 }
 
 TEST(StallTest, StreamsCatchUpAlthoughTheSinksAreFarApart) {
