@@ -65,3 +65,33 @@ and a wake-up, and without batches that cost 10% more than the relay. With them,
 
 **Wrong guess: rarer checkpoints save 12%.** That was one run of a prototype. Half as many save 3% here. The doubled budget was not taken for its 2%: where ports are the
 limit, a replay of 2.5 s [stalled streams for 10 s](recovery.md#the-real-stages-near-their-capacity).
+
+## Stalls when every role fails
+
+Copies of the two scenarios that keep only the last fault and end 7 to 9 s after it, before and after all of these changes. Cells are the longest stall in seconds, by seed.
+
+| Scenario | Run | Before | After |
+| --- | --- | --- | --- |
+| `failover_storm` | Simulated | 3.18 | 3.13 |
+| `peak_failure` | Simulated | 5.05, 4.35, 3.79, 3.29 | 4.13, 4.26, 3.77, 3.38 |
+| `failover_storm` | Simulated with a fifth of the bytes | 6.09, 6.28, 5.85 | 6.44, 6.24, 6.36 |
+| `failover_storm` | Real | A timeout; 9.6, invalid | 15.9, invalid; 2.8 |
+| `peak_failure` | Real | 8.2, invalid; 3.7 | 8.3, invalid; 5.2 |
+
+In the invalid runs, the host withheld 3 to 7 cores on average. So the real runs decide nothing, and the one valid pair is worse. In each version, one simulated
+seed of `peak_failure` just missed its limit on busy replies. With a fifth of the bytes, most checkpoints are no longer a hundredth of their input, and wait for the budget.
+
+**A test found a blind spot.** A sink noticed a path that is very slow towards it only while it had frames in flight, and those had been the relayed checkpoints. A slow handshake now counts too.
+
+## Many streams and readers
+
+| Cause | Change | Result, one run each |
+| --- | --- | --- |
+| 100,000 routes on one link reached `transport.max_channels_per_link`. Ingress retried every waiting session each 10 ms, which took a core. | The limit is only for clients. A sweep that fails n times is repeated after n / 1,024 intervals. | With the deferred replays, one of three ingress nodes fails silently under 400,000 streams with a stall of 6.4 s and no busy reply. It was 80 s. The changes were not measured apart. |
+| Each result, cursor, release and leadership proof visited every reader. 300 readers of idle tenants doubled the sinks' CPU time. | `SubscriptionIndex` | 300 add 14%, and 600 add 17 to 30%, of 0.36 cores on a busy machine. |
+
+The aim of 10% for 3,000 readers is missed. The profile no longer has the sink's own code near its top, but the transport's tick of every link, and the kernel. Pings and
+confirmations of the map probably cause the latter.
+
+Not done: ingress still visits every stream 2.5 times per second, and its waiting sessions are swept and not woken per follower. No message per chunk was removed. An earlier profile
+gave the role 11% of ingress's user code, and its scans and reports 5%.
