@@ -258,6 +258,23 @@ TEST_F(ElectionTest, RestartedHolderIsNoWitness) {
   EXPECT_EQ(get_counter(cluster_.get_assignment(0).get_primary().node, "entry_count"), 5U);
 }
 
+TEST_F(ElectionTest, HolderWithAnOldDiskIsNoWitness) {
+  ASSERT_TRUE(commit_entries(kPrimary, 3));
+  simulation_.run_for(200ms);
+  const DiskImage old_image = cluster_.get_image(kStandby);
+  set_partitioned(kPrimary, kBackup);
+  ASSERT_TRUE(commit_entries(kPrimary, 2));
+  // The controller still hears the primary, so it lists the restarted standby without comparing the copies.
+  set_partitioned(kPrimary, kStandby);
+  cluster_.stop_node(kStandby, true);
+  cluster_.get_image(kStandby) = old_image;
+  cluster_.start_node(kStandby);
+  EXPECT_FALSE(cluster_.run_controller_until([this] { return is_leading(kBackup) || is_leading(kStandby); }, 10s));
+  set_isolated(kPrimary, false);
+  ASSERT_TRUE(cluster_.wait_until_fully_replicated());
+  EXPECT_EQ(get_counter(cluster_.get_assignment(0).get_primary().node, "entry_count"), 5U);
+}
+
 TEST_F(ElectionTest, PowerLossAndALostPrimaryLeaveEveryEntry) {
   ASSERT_NO_FATAL_FAILURE(commit_through_both_followers());
   lose_disk(kPrimary);
