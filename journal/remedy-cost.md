@@ -107,3 +107,14 @@ intervals that double up to 160 s. That was not measured.
 | The same without any budget | 838 |
 
 The squared trigger was shorter, but stopped at an imbalance of 1.08 to 1.10 and then kept moving single partitions.
+
+## Open
+
+These runs have the final rules and three holders. Generated scenarios were compared on only five seeds, with an earlier version. In
+three, the spared streams kept less of their throughput: 77, 74 and 56% against 81, 82 and 71%. No stall was over 10 s, against one.
+
+| Scenario | Result |
+| --- | --- |
+| `stragglers` | **It fails.** Elephants on the ingress node with slow ports fall 9 s behind, and catch up 8 s too late; 0.4% of the chunks are refused. That node's weight fell to 0.55 after 5 s instead of 3.5. The scenario passed with two holders, while any late stream was charged and a remedy kept the evidence. 0.3.0 fails it only for refusals and two late moves. The cause is not isolated. |
+| `balancing/joining_nodes` | Its longest latency is 129 ms, against a limit of 100. It was not compared with 0.3.0. |
+| `kinsale` | The new admission was not measured alone on real processes. |
