@@ -41,6 +41,11 @@ payload may be dropped only if the quorum proves that its entry never committed.
 - **Heartbeats are free.** They restarted the timer of the commit index's piggyback, which delayed releases.
 - **A third holder only adds availability.** Two lost disks stop every partition that has both among its three holders, which is three
   times as many partitions as before, because the survivor cannot prove that the two committed nothing without it.
+- **A recovery may keep whatever a standby has.** It keeps the sink's stream entries, which have no payload, and drops the results. The
+  sink then ends each finished stream with an error whose origin no reader knows. This is open: the stream's entry would have to store
+  its origin, which changes a format and the bytes of every route's start.
+- **A backup that makes progress may be awaited.** With ports of 1 Mb/s and a backlog of 4 MB, it then blocks commits for over 10 s.
+  This is open, too.
 
 ## Checks
 

@@ -81,10 +81,11 @@ Doubts collect_doubts(const RoleView& view, const PartitionInfo& partition, std:
     if (partition.find_holder(shard) == nullptr && !was_holder) {
       continue;
     }
-    // A node that has reported a wiped log may return with its real disk.
+    // A node that has reported a wiped log may return with its real disk. A holder that is not retired has run since
+    // `latest_term` or its listing, so even a damaged copy has the last term in which it acknowledged an entry.
     if (position == nullptr) {
       doubts.silent_nodes.insert(shard.node);
-    } else if (position->state == CopyState::kDamaged ||
+    } else if ((position->state == CopyState::kDamaged && (was_holder || position->epoch >= latest_term)) ||
                (was_holder && retired->is_erased && position->state != CopyState::kUsable) ||
                shard.index >= view.nodes[shard.node].shards.size()) {
       doubts.erased_nodes.insert(shard.node);
@@ -135,6 +136,25 @@ const ReportedCopy* find_prefix_with_room(const RoleView& view, const PartitionI
   return gap.is_empty() || prefix == copies.end() ? nullptr : &*prefix;
 }
 
+/// If `latest` is a standby's copy that may lack the space for its payloads, returns the copy of the same term that
+/// stores the most. That one fetches the rest from `latest`. It continues once it restores, whatever it has fetched.
+const ReportedCopy& choose_recovery_base(const RoleView& view, const PartitionInfo& partition,
+                                         const ReportedCopy& latest, std::span<const ReportedCopy> copies) {
+  const ReportedCopy* base = &latest;
+  for (const ReportedCopy& copy : copies) {
+    if (!latest.position->lacks_payloads || copy.position == nullptr || has_disk_error(view, copy) ||
+        copy.position->epoch != latest.position->epoch || copy.position->used_bytes <= latest.position->used_bytes) {
+      continue;
+    }
+    if (is_restorer(partition, copy.shard)) {
+      return copy;
+    }
+    base = copy.position->used_bytes > base->position->used_bytes ? &copy : base;
+  }
+  const auto added_bytes = static_cast<int64_t>(base->position->used_bytes - latest.position->used_bytes);
+  return view.predict_used_fraction(latest.shard, added_bytes) <= kMaxBackfillFraction ? latest : *base;
+}
+
 CopyVerdict compare_accepting_loss(const RoleView& view, const PartitionInfo& partition,
                                    std::span<const ReportedCopy> copies) {
   const ReportedCopy* latest = find_latest_copy(view, partition, copies, true);
@@ -142,8 +162,10 @@ CopyVerdict compare_accepting_loss(const RoleView& view, const PartitionInfo& pa
     return {kRestore};
   }
   // The restorer takes the partition's epoch when it has given up what is lost.
-  return {latest->position->epoch == partition.epoch && can_lead(*latest->position) ? kActivate : kRestore,
-          latest->shard};
+  if (latest->position->epoch == partition.epoch && can_lead(*latest->position)) {
+    return {kActivate, latest->shard};
+  }
+  return {kRestore, choose_recovery_base(view, partition, *latest, copies).shard};
 }
 
 CopyVerdict compare_without_loss(const RoleView& view, const PartitionInfo& partition,

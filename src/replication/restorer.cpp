@@ -408,11 +408,15 @@ bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, cons
   }
   const Manifest& manifest = offer->second.manifest;
   const EntryRun* run = find_run(manifest, entry.index);
-  const bool has_restarted =
-      was_holder && retired->incarnation != offer->second.link->get_primary().primary_incarnation;
+  const uint64_t incarnation = offer->second.link->get_primary().primary_incarnation;
+  const bool has_restarted = was_holder && retired->incarnation != incarnation;
   const bool is_partly_dropped = manifest.gap.is_unbounded() && manifest.copy_epoch == 0 && !manifest.is_erased;
+  // A holder stores a term before it acknowledges in it. One that is not retired has not restarted since.
+  const bool precedes_entry = !was_holder && manifest.gap.is_unbounded() && manifest.copy_epoch < entry.epoch &&
+                              assignment.find_holder(shard)->incarnation == incarnation;
   return (run != nullptr && !run->is_absent && (entry.epoch == 0 || run->epoch == entry.epoch)) ||
-         entry.index <= manifest.committed_index || (manifest.gap.contains(entry.index) && !is_partly_dropped) ||
+         entry.index <= manifest.committed_index ||
+         (manifest.gap.contains(entry.index) && !is_partly_dropped && !precedes_entry) ||
          (has_restarted && (manifest.is_erased || retired->is_erased));
 }
 

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
 
 #include "tests/replication/log_cluster.h"
 
@@ -185,7 +186,20 @@ class FaultSchedule {
         cluster_.stop_node(node, false);
       }
     }
-    has_failed_disk_ = has_failed_disk_ && (node_with_latent_damage_ || !cluster_.is_fully_replicated());
+    has_failed_disk_ =
+        has_failed_disk_ && (node_with_latent_damage_ || !cluster_.is_fully_replicated() || has_incomplete_copy());
+  }
+
+  /// A standby's or an unlisted copy can still be damaged when every partition is fully replicated. After a restart as
+  /// a holder, nothing shows that its damage is older than its listing.
+  bool has_incomplete_copy() {
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      if (!cluster_.is_running(node) ||
+          cluster_.get_process(node).log->get_status()["incomplete_partition_count"] != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void damage_disk(NodeId node) {

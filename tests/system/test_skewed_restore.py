@@ -214,6 +214,23 @@ def test_only_a_reader_without_the_end_gets_the_error_of_a_recovery(start_cluste
     check_error_counts(readers, 0)
 
 
+@mark_known_issue("the standby has the stream's entry, but no result")
+def test_recovery_from_a_standby_gives_no_second_end(start_cluster, tmp_path, database):
+    cluster = start_cluster(ONE_PARTITION_CLUSTER)
+    readers = Readers(cluster, tmp_path, database)
+    send_query(cluster, "first")
+    finish_stream(cluster, "open")
+    readers.read_results()
+    cluster.kill(*list_holders(cluster, "sink", "open")[:2], lose_disk=True)
+    cluster.up()
+    wait_until(lambda: "empty, corrupt or old" in cluster.run("status", check=False).stdout, "the loss is known")
+    cluster.run("cluster", "recover", "--accept-data-loss")
+    assert "error" in {event["event_type"] for event in cluster.read_results(1)}
+    readers.read_results()
+    readers.check_queries(["first"])
+    check_error_counts(readers, 0)
+
+
 def test_line_keys_stay_unique_if_only_ingress_is_behind(start_cluster, tmp_path, database):
     cluster = start_cluster(ONE_PARTITION_CLUSTER)
     readers = Readers(cluster, tmp_path, database)
