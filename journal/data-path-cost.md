@@ -212,3 +212,21 @@ Smaller items in that profile, not changed: a `stat` of the segment's path after
 
 The load generator's traffic is unchanged. A prototype with pregenerated payloads, fewer threads and `vmsplice` saved 12% of all CPU time, but 16 streams then share their
 bytes and rate; synthesis is now 0.3 of 14.7 cores. A warm-up with a third of the bytes would ease the second item, but gives the nodes less work.
+
+### Against the baseline, with three holders
+
+`8ae3325e` alternated with `ad1fa52a` on another Zen 3 VM, in runs of 10 s with a new seed, default settings and each commit's own topology. Neither build had a
+profile. The VM lost up to 1.3 cores to its host in the first two rounds.
+
+| Scenario and Gb/s | Baseline | `8ae3325e` |
+| --- | --- | --- |
+| `kinsale`, 14 | 0 of 3 passed; one was invalid | 3 of 3 passed |
+| Its core-s/GB | 8.95, 8.77, 7.77 | 9.20, 9.01, 7.94 |
+| Its p50 ms | 43, 44, 40 | 23, 21, 18 |
+| `kinsale`, 18 | 0 of 3; 37, 43 and 5% busy | 0 of 3; 40, 22 and 0% busy, the last with an elephant p99 of 103 ms |
+| `kinsale`, 22, one run | Failed; 15.7 delivered | Failed; 15.5 delivered |
+| `kinsale` with TLS, 10, one run, invalid because the generator was late | 14.9 core-s/GB; 6% busy | 14.2; no busy reply, elephant p99 176 ms |
+| `passthrough_64k`, 21, one run | Failed; 14.5 delivered | Passed |
+
+**The main job's CPU time per GB is 1.03 times the baseline's.** Shorter batching, and probably the third holder's messages, spend what the other changes save. The collapsed runs
+made 6,300 to 9,900 stream moves and 1,300 to 2,500 partition moves.
