@@ -188,8 +188,10 @@ partition moves, in a loop whose iterations took 0.15 to 1 s.
 | Rejected: 8 times | 6 | 14.1 s | 16.5 Mb/s |
 | A voter's offer counts as progress. A swap's candidate had given up just before the tail arrived. | 4 | 14.6 s | Not measured |
 | Offers use the primary's links. A new link had taken 2 to 5 s. | 1 | 10.8 s | 15.6 Mb/s |
+| The handshake of a feedback link gets two link timeouts. Its failures had reset routes and excluded the node. | 0 | 9.6 s | Not measured |
 
 The controller's placement changed between the third row and the fourth. Simulated sockets report no arrival times, so the lag factor
 stays at 1 there, and a busy peer looks like a slow port. The gain on real sockets is therefore probably smaller; it was not measured.
 
-In the remaining seed, new feedback links to the slow shard fail, so routes are reset and the node is excluded.
+Of 24 more seeds, one stalls for 11.2 s; it was not traced. The longest stalls of the others that were traced belonged to partitions
+that moved during the overload.

@@ -50,7 +50,8 @@ Duration LinkTimeouts::get_silence_timeout(bool is_connecting) const {
   if (has_max_silence_timeout_) {
     return link_timeout_ + kMaxExtension;
   }
-  return std::max(get_progress_timeout(1), is_connecting && is_adaptive_ ? kHandshakeTimeout : Duration::zero());
+  return std::max(get_progress_timeout(is_connecting ? handshake_timeout_count_ : 1),
+                  is_connecting && is_adaptive_ ? kHandshakeTimeout : Duration::zero());
 }
 
 }  // namespace eagerpipe::transport

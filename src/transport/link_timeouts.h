@@ -31,6 +31,8 @@ class LinkTimeouts {
   void make_adaptive(PeakDelay* shared_delay);
   /// For a link that gains nothing from closing early.
   void use_max_silence_timeout() { has_max_silence_timeout_ = true; }
+  /// For a link whose only possible peer may be short of CPU time. A handshake takes two iterations of that one's loop.
+  void extend_handshake_timeout() { handshake_timeout_count_ = 2; }
   void record_answer_delay(Duration delay);
   /// The next link waits longer, in case the network was only congested.
   void record_timeout();
@@ -52,6 +54,7 @@ class LinkTimeouts {
   Duration initial_timeout_{};
   PeakDelay delay_;
   PeakDelay* shared_delay_ = nullptr;
+  int handshake_timeout_count_ = 1;
   bool is_adaptive_ = false;
   bool has_max_silence_timeout_ = false;
 };

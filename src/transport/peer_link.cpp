@@ -107,6 +107,8 @@ PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service serv
   endpoint_ = endpoint;
   if (service == Service::kTap || service == Service::kConsumer) {
     timeouts_.make_adaptive(&context.access_network_delay);
+  } else if (service == Service::kFeedback) {
+    timeouts_.extend_handshake_timeout();
   }
   hello_.path_count = all_paths_.size();
   const size_t direct_count = std::max(context.port_statuses.size(), std::min(endpoint.size(), kMaxPortCount));

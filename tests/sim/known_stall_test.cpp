@@ -67,10 +67,10 @@ TEST(StallTest, IngressCpuOverloadStarvesNoStream) {
   }
 }
 
-// With this seed, the sinks' handshakes with one ingress shard time out.
-TEST(KnownIssue, NewLinksToOverloadedIngressKeepTheStallLimit) {
+// One of 48 seeds exceeds the limit.
+TEST(KnownIssue, SuddenIngressCpuOverloadKeepsTheStallLimit) {
   const double stall_s =
-      run_patched_scenario(kIngressCpuOverloadPatch, spdlog::level::off, 7)["metrics"]["max_stall_s"];
+      run_patched_scenario(kIngressCpuOverloadPatch, spdlog::level::off, 29)["metrics"]["max_stall_s"];
   expect_timing_dependent_failure([&] { EXPECT_LE(stall_s, 10); });
 }
 
