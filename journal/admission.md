@@ -195,3 +195,8 @@ stays at 1 there, and a busy peer looks like a slow port. The gain on real socke
 
 Of 24 more seeds, one stalls for 11.2 s; it was not traced. The longest stalls of the others that were traced belonged to partitions
 that moved during the overload.
+
+Open: real ingress shards with far less CPU time fare worse than in 0.3.0. With four competitors instead of two in
+`test_ingress_without_cpu_causes_busy_replies_and_loses_nothing`, and only overload replies counted, the test takes 20 to 25 s with
+0.3.0, and 53 s or more now (three runs each). Two holders do not help. Links to the shards time out, and the controller excludes
+ingress and sink nodes in turn. The stages' new feedback links are the suspect.

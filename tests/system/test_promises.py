@@ -106,11 +106,14 @@ def measure_longest_stall(record: Record, reader_name: str) -> tuple[float, str]
     return max(stalls)
 
 
+def list_buffer_peaks(record: Record) -> list[int]:
+    samples = (sample for process_samples in list(record.samples.values()) for sample in process_samples)
+    return [sample.buffers["peak_bytes"] for sample in samples if sample.buffers]
+
+
 def check_memory(record: Record) -> None:
     """P5, and that a long-lived process is no larger in the last quarter of its life than in the second."""
-    peaks = [
-        sample.buffers["peak_bytes"] for samples in record.samples.values() for sample in samples if sample.buffers
-    ]
+    peaks = list_buffer_peaks(record)
     print(f"largest buffer peak: {max(peaks)} of {BUFFER_LIMIT_BYTES} bytes")
     assert max(peaks) <= BUFFER_LIMIT_BYTES, "P5"
     growing_names = []
@@ -209,6 +212,7 @@ def test_ingress_without_cpu_causes_busy_replies_and_loses_nothing(lock_cpu_satu
             os.sched_setaffinity(int(thread.name), cpus)
             os.setpriority(os.PRIO_PROCESS, int(thread.name), 19)
     wait_until(lambda: count_busy_replies(load.record).total() >= 5, "the taps have 5 busy replies")
+    wait_until(lambda: list_buffer_peaks(load.record), "the buffers have been sampled")
     for competitor in competitors:
         competitor.kill()
     load.record.outages.append((start_time, time.monotonic()))
