@@ -65,6 +65,7 @@ Sink::Sink(const ShardContext& context, ReplicatedLog& log, const SinkSettings& 
 }
 
 void Sink::apply_map() {
+  is_repairing_ = !std::ranges::all_of(context_.map.get().sink_partitions, &PartitionInfo::has_complete_backup);
   size_t shard_count = 0;
   for (const NodeInfo& node : context_.map.get().nodes) {
     shard_count += node.role == kSinkRole && node.is_running() ? node.shards.size() : 0;

@@ -30,6 +30,9 @@ class Sink final : public Role, LogHandler {
   bool admit_resumption();
   void count_suspension() { ++suspension_count_; }
 
+  /// Some sink partition lacks its second copy, so backfills may fill the ports.
+  bool is_repairing() const { return is_repairing_; }
+
   // Each of these leads to SinkRoute::advance.
   void retry_when_writable(SinkRoute& route) { unwritable_routes_.push(route); }
   void attach_when_writable(SinkRoute& route) { attaching_routes_.push(route); }
@@ -82,6 +85,7 @@ class Sink final : public Role, LogHandler {
   /// Their destruction is spread over iterations, because it takes time in proportion to their results.
   std::vector<std::unique_ptr<ResultPartition>> lost_partitions_;
   uint64_t map_version_ = 0;
+  bool is_repairing_ = false;
   uint64_t maintenance_count_ = 0;
   /// The suspended routes that have resumed since the last maintenance.
   size_t resumption_count_ = 0;

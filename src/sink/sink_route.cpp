@@ -269,11 +269,15 @@ bool SinkRoute::handle_item(const ChannelItem& item) {
 }
 
 bool SinkRoute::must_yield(const ChannelItem& item) const {
-  if (sink_.get_log().get_replication_queue_delay(partition_id_) <= kLoadControl.max_excess_queue_delay) {
+  const Duration queue_delay = sink_.get_log().get_replication_queue_delay(partition_id_);
+  if (queue_delay <= kLoadControl.max_excess_queue_delay) {
     return false;
   }
   const auto begin = decode<ChunkBegin>(item.bytes.get_bytes());
-  return begin.is_surplus && begin.chunk.sequence >= stream_->appended.sequence &&
+  // The replication queue is first in, first out. Beyond this length it would delay the fences of new routes, and the
+  // results of light streams, until their routes time out. Routes that wait here take turns instead.
+  const bool is_queue_full = queue_delay > kLoadControl.max_backlog_time && !sink_.is_repairing();
+  return (begin.is_surplus || is_queue_full) && begin.chunk.sequence >= stream_->appended.sequence &&
          sink_.get_context().loop.get_time() - input_time_ < kLoadControl.max_replay_time;
 }
 

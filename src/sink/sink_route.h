@@ -61,8 +61,8 @@ class SinkRoute final : public WaitListHook<>, public WaitListHook<ResultPartiti
   bool handle_barrier(const ChannelItem& item);
 
   /// The ChunkBegin `item` starts a new surplus result, which would lengthen a replication queue that live results
-  /// pass too. It waits for at most LoadControl::max_replay_time (P3). A failure's backlog does not wait, because the
-  /// queue may be a backfill's, and its stream would then never catch up.
+  /// pass too, or any new result while that queue is full. It waits for at most LoadControl::max_replay_time (P3).
+  /// Only surplus results wait for a backfill's queue, because other streams would then never catch up.
   bool must_yield(const ChannelItem& item) const;
   void read_restore_item(const ChannelItem& item);
   /// Creates `editor_` unless it exists.
