@@ -2,6 +2,7 @@ PRESET ?= release
 BUILD_DIRECTORY := build/$(PRESET)
 # A system test's cluster has about 25 processes, which mostly wait.
 SYSTEM_TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
+PYTEST = EAGERPIPE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) /usr/bin/python3 -m pytest
 
 .PHONY: build configure demo check test lint format package
 
@@ -28,7 +29,8 @@ check: configure
 # time, so the longest ones start first.
 test: check
 	@scripts/unpack-package prometheus
-	EAGERPIPE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) /usr/bin/python3 -m pytest -n $(SYSTEM_TEST_JOBS) --dist loadgroup
+	$(PYTEST) -n $(SYSTEM_TEST_JOBS) --dist loadgroup -m 'not exclusive'
+	$(PYTEST) -m exclusive
 
 lint: configure
 	@scripts/install-packages lint

@@ -259,6 +259,10 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
                                          kLoadControl.min_holder_weight * view.get_weight(shard))) {
     lower_weight(view, shard, 0, describe_delay());
   } else if (!observation.link_error.empty() || (!report.role_error.empty() && !observation.has_cut_off_peer)) {
+    // If the whole role answers this late, the links of each node time out in turn, and no other node is better.
+    if (delays.usual_delay > kLoadControl.heartbeat_interval) {
+      return;
+    }
     const bool is_impaired =
         try_impair(view, shard.node, observation.link_error.empty() ? report.role_error : observation.link_error);
     has_unreplaced_failure_ |= !is_impaired;

@@ -275,6 +275,19 @@ TEST_F(HolderHealthTest, NodeWithARoleErrorReplicatesUntilItDelaysAPrimary) {
   EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre(1));
 }
 
+TEST_F(HolderHealthTest, LinkErrorExcludesNoNodeWhileTheWholeRoleAnswersLate) {
+  start_role(3);
+  for (const NodeId node : {0, 1, 2}) {
+    set_link_delay(node, 1s);
+  }
+  reports[1][0].role_error = "it cannot reach a sink";
+  EXPECT_THAT(list_impaired_nodes_after(5s), ElementsAre());
+  for (const NodeId node : {0, 1, 2}) {
+    set_link_delay(node, 0s);
+  }
+  EXPECT_THAT(list_impaired_nodes_after(5s), ElementsAre(1));
+}
+
 TEST_F(HolderHealthTest, ExcludesOneOfThreeNodesAtMostAndLongerWhenTheFaultRecurs) {
   start_role(3);
   reports[0][0].role_error = reports[1][0].disk_error = "a fault";

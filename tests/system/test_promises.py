@@ -4,7 +4,6 @@ EAGERPIPE_FAULT_SEED and EAGERPIPE_FAULT_DURATION_S set the random faults. Stall
 may exceed their limits by 20 s unless EAGERPIPE_CHECK_STALLS is set, because a loaded machine also causes them.
 """
 
-import fcntl
 import os
 import random
 import signal
@@ -49,14 +48,6 @@ def start_load(start_cluster):
     yield start
     for load in loads:
         load.abort()
-
-
-@pytest.fixture
-def lock_cpu_saturation():
-    """Keeps the test that saturates a core from running beside the one that permits no busy reply."""
-    with open(__file__) as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
-        yield
 
 
 def check_replies(name: str, stream: StreamRecord) -> None:
@@ -169,7 +160,7 @@ def test_streams_open_and_end_after_the_controllers_stop_during_moves(start_load
     check_promises(load.finish(), max_stall_s=10)
 
 
-def test_rolling_restart_causes_no_busy_reply(lock_cpu_saturation, start_load):
+def test_rolling_restart_causes_no_busy_reply(start_load):
     cluster, load = start_load(CONFIG, max_stream_duration_s=6)
     for node in cluster.get_nodes():
         print(f"{time.strftime('%T')} restart of {node['name']}")
@@ -194,7 +185,8 @@ def test_full_log_causes_busy_replies_and_loses_nothing(start_load):
     check_promises(load.finish(), max_stall_s=10)
 
 
-def test_ingress_without_cpu_causes_busy_replies_and_loses_nothing(lock_cpu_saturation, start_load):
+@pytest.mark.exclusive
+def test_ingress_without_cpu_causes_busy_replies_and_loses_nothing(start_load):
     cluster, load = start_load(CONFIG, max_stream_duration_s=6)
     start_time, cpus = time.monotonic(), {max(os.sched_getaffinity(0))}
     names = [node["name"] for node in cluster.get_nodes("ingress")]
