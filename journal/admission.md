@@ -198,5 +198,7 @@ that moved during the overload.
 
 Open: real ingress shards with far less CPU time fare worse than in 0.3.0. With four competitors instead of two in
 `test_ingress_without_cpu_causes_busy_replies_and_loses_nothing`, and only overload replies counted, the test takes 20 to 25 s with
-0.3.0, and 53 s or more now (three runs each). Two holders do not help. Links to the shards time out, and the controller excludes
-ingress and sink nodes in turn. The stages' new feedback links are the suspect.
+0.3.0, and 36 s or more now (three runs each). Two holders do not help. Links to the shards time out, and the controller excluded
+ingress nodes in turn, until it ignored link faults while the whole role is late. That was not the whole cause. An idle ingress shard now
+takes about 6 ms of CPU time per second instead of 2, and wakes twice as often: it sends heartbeats to its followers, and has the stages'
+feedback links.

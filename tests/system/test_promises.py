@@ -185,8 +185,12 @@ def test_full_log_causes_busy_replies_and_loses_nothing(start_load):
     check_promises(load.finish(), max_stall_s=10)
 
 
+STARVED_INGRESS_ISSUE = pytest.mark.xfail(raises=AssertionError, strict=False, reason="the links time out too often")
+
+
 @pytest.mark.exclusive
-def test_ingress_without_cpu_causes_busy_replies_and_loses_nothing(start_load):
+@pytest.mark.parametrize("competitor_count", [2, pytest.param(4, marks=STARVED_INGRESS_ISSUE)])
+def test_ingress_without_cpu_causes_busy_replies_and_loses_nothing(start_load, competitor_count):
     cluster, load = start_load(CONFIG, max_stream_duration_s=6)
     start_time, cpus = time.monotonic(), {max(os.sched_getaffinity(0))}
     names = [node["name"] for node in cluster.get_nodes("ingress")]
@@ -194,7 +198,7 @@ def test_ingress_without_cpu_causes_busy_replies_and_loses_nothing(start_load):
     cluster.kill(*names)
     commands = [[PROGRAM, "node", "run", "--config", cluster.directory / f"config/{name}.toml"] for name in names]
     nodes = [subprocess.Popen(command, stderr=subprocess.DEVNULL) for command in commands]
-    competitors = [subprocess.Popen(["sha256sum", "/dev/zero"]) for _ in range(2)]
+    competitors = [subprocess.Popen(["sha256sum", "/dev/zero"]) for _ in range(competitor_count)]
     cluster.background_processes += nodes + competitors
     cluster.wait_until_healthy()
     for competitor in competitors:
@@ -203,7 +207,7 @@ def test_ingress_without_cpu_causes_busy_replies_and_loses_nothing(start_load):
         if (thread / "comm").read_text().startswith("shard"):
             os.sched_setaffinity(int(thread.name), cpus)
             os.setpriority(os.PRIO_PROCESS, int(thread.name), 19)
-    wait_until(lambda: count_busy_replies(load.record).total() >= 5, "the taps have 5 busy replies")
+    wait_until(lambda: count_busy_replies(load.record)["the pipeline is overloaded"] >= 5, "5 chunks are refused")
     wait_until(lambda: list_buffer_peaks(load.record), "the buffers have been sampled")
     for competitor in competitors:
         competitor.kill()
