@@ -711,3 +711,22 @@ delay exceeded its limit. No run on either VM reported a lost, repeated, reorder
 - Not measured: the scenarios at their full duration and log size; the passthrough scenarios on `335842a`; latency against Flink at 5 Gb/s;
   `send` from an interface; `export` to PostgreSQL; Suricata; and `8ce7718`. That commit carried 9.5 to 11 Gb/s on earlier VMs with a similar
   TCP chain, which would give a ratio of 1.5 to 1.7.
+
+## 0.3.0 against 0.2.0
+
+`kinsale` at 14 Gb/s, which both releases pass. Elephants are its 40 heaviest streams.
+
+| Measure | 0.3.0 | 0.2.0 |
+| --- | --- | --- |
+| Core-s/GB, with controllers and etcd | 7.3 (6.8-7.4) | 6.6 (6.2-6.6) |
+| Of that, ingress | 3.6 (3.4-3.6) | 3.4 (3.3-3.5) |
+| Reassembly | 2.10 (1.95-2.10) | 1.61 (1.54-1.62) |
+| The other three stages | 0.85 (0.78-0.86) | 0.82 (0.78-0.82) |
+| Sink | 0.58 (0.54-0.59) | 0.53 (0.50-0.54) |
+| p50 ms | 39 (38-39) | 37 (36-37) |
+| p99 ms | 60 (58-60) | 57 (55-57) |
+| Elephant p99 ms | 89 (81-94) | 74 (69-86) |
+| `analyze` of `generate --bytes 2GB`, CPU s | 2.09 (1.96-2.11) | 1.22 (1.15-1.25) |
+
+0.2.0 took 0.90 of the baseline's CPU time, which **misses the target of 0.5**, and [batching](event-batching.md#a-latency-budget-per-link)
+made its **latency 1.8 times as high**.

@@ -29,6 +29,23 @@ payload may be dropped only if the quorum proves that its entry never committed.
 - **The first holder reclaims its partition after 1 s,** because clients still find the primary only in the map. So without a controller,
   a paused primary resumes, but the taps of a crashed one do not find its successor.
 
+## Cost
+
+`kinsale` at `3b846fef` for 12 s on one 32-vCPU VM without steal time. The values of `controller.holder_count` alternated, and cells give the three rounds.
+
+| | Three holders | Two holders |
+| --- | --- | --- |
+| Core-s/GB at 14 Gb/s, where all runs passed | 7.92, 7.76, 7.82 | 7.71, 8.12, 7.17 |
+| Ingress cores | 6.58, 6.44, 6.50 | 6.36, 6.71, 5.98 |
+| Sink cores | 1.31, 1.27, 1.27 | 1.16, 1.24, 1.09 |
+| p50 ms | 17, 17, 17 | 16, 18, 15 |
+| p99 ms: small streams; elephants | 37, 38, 37; 56, 59, 75 | 31, 32, 28; 57, 57, 49 |
+| At 18 Gb/s | Passed; 14% busy; 17% busy | Passed; passed; elephant p99 116 ms, no busy reply |
+
+The standby adds about 2% to the CPU time, which is within the noise, 9% to the sink's, and 6 ms to the p99 of small streams. I had expected more, because
+18 Gb/s passed before the change and failed after it, but those runs were on different VMs. Only three holders collapsed at 18 Gb/s, and did so in two of
+three further runs. Three runs with two holders are too few to attribute that to the standby.
+
 ## Wrong guesses
 
 - **Fixed timeouts of 0.3 s for a substitution and 0.5 s for an election.** A surge beyond sink ports of 5 Mb/s then caused over 100

@@ -1,6 +1,26 @@
 # Where the time goes
 
-The first profile of the main job, at 309f80f2. No speed work has followed it yet.
+## 0.4.0 against 0.3.0
+
+Busy cores by role for `kinsale` at 14 Gb/s, as the median of three alternating runs of 12 s on one 32-vCPU VM. [The manual](../docs/performance.md#the-main-job) has the method and the ranges.
+
+| | 0.3.0, `ad1fa52a` | `3b846fef` | The same with two holders |
+| --- | --- | --- | --- |
+| Ingress | 6.31 | 6.50 | 6.36 |
+| Reassembly | 3.68 | 3.79 | 3.83 |
+| Decode, feature extraction and classification | 1.53 | 1.85 | 1.86 |
+| Sink | 1.07 | 1.27 | 1.16 |
+| Controllers and etcd | 0.31 | 0.31 | 0.31 |
+| Core-s/GB of the nodes; of the generator | 7.37; 1.12 | 7.82; 1.06 | 7.71; 1.05 |
+| Typical chunk; slowest 1%, ms | 39; 61 | 17; 38 | 16; 32 |
+
+With the generator, that is 2.2 times the limit of 4.0 core-s/GB, which was counted for 0.3.0's three TCP hops on another VM. The capacity is 16 Gb/s, a quarter of that limit's 64.
+At 18 Gb/s the nodes and the generator use about 20 of the 32 cores, yet four of six runs collapsed, with 4,900 to 7,100 stream moves against about 200 in the two that passed.
+[The data path's fifth pass](data-path-cost.md#fifth-pass-shared-hosts-direct-snapshots-and-sends-by-reference) has the profile by activity, and what stands in the way.
+
+## The profile of 0.3.0
+
+The remaining sections are the first profile of the main job, at 309f80f2. It was not repeated for 0.4.0.
 
 **This is not the full size.** That is 60 Gb/s on 200 machines, and only one was available: an idle VM with 32 AMD EPYC vCPUs. It ran all 30,000 streams, with the real stages
 and the load generator, over loopback TCP without TLS. Logs were on tmpfs, so no real disk or network interface is measured. No run lost, repeated, reordered or changed a result.
@@ -55,7 +75,7 @@ The machine delivers at most 23 Gb/s, which is 2.8 times from the limit. At 22 G
   Sending, receiving and files take 3.4 against the limit's 2.7.
 - **Latency is batching.** B's loops sleep for 37 to 80% of the time, nearly all of it on purpose, and stages account for 2 of a chunk's 44 ms. [That saves CPU time](event-batching.md).
 - **A backlog drains unevenly.** After A's input ends, the nodes' busy cores fall from 22 to 10, and the last tenth of the bytes takes 7 s instead of 2. The longest time for which a stream had no result was 10, 22 and 24 s;
-  [0.2.0 has such stalls in an overload too](../docs/performance.md#capacity). Why some taps wait while cores are idle was not isolated.
+  [0.2.0 has such stalls in an overload too](../docs/performance.md#capacity-of-020). Why some taps wait while cores are idle was not isolated.
 - **Many nodes cost much more per byte.** C takes 44 core-s/GB in its nodes. How much of that is a cost per node, and how much is contention for cores, needs separate machines.
 
 ## Method
