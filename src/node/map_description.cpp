@@ -146,8 +146,9 @@ json describe_partitions(const std::vector<PartitionInfo>& partitions) {
       holder_entry["shard"] = holder.shard.index;
       holder_entry["state"] = get_name(kHolderStateNames, holder.state);
     }
+    json& standbys = entry["standbys"] = json::array();
     for (const Holder& standby : partition.standbys) {
-      holders.push_back({{"node", standby.shard.node}, {"shard", standby.shard.index}, {"state", "standby"}});
+      standbys.push_back({{"node", standby.shard.node}, {"shard", standby.shard.index}});
     }
     json& retired_holders = entry["retired_holders"] = json::array();
     for (const RetiredHolder& retired : partition.retired_holders) {

@@ -18,7 +18,7 @@ def store_results(cluster: Cluster, capture: Path) -> tuple[list[dict[str, Any]]
     events = cluster.read_results(1)
     cluster_map = cluster.request("controller-0", "/map")
     holders = cluster_map["sink_partitions"][0]["holders"]
-    return events, [cluster_map["nodes"][holder["node"]]["name"] for holder in holders if holder["state"] != "standby"]
+    return events, [cluster_map["nodes"][holder["node"]]["name"] for holder in holders]
 
 
 def find_unique_names(events: list[dict[str, Any]]) -> list[tuple[int, bytes]]:

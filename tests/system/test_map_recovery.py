@@ -129,7 +129,7 @@ def test_recover_with_one_running_sink_asks_for_a_second(start_cluster):
         stream["name"]
         for stream in list_streams(cluster)
         for holder in cluster_map["sink_partitions"][stream["partition"]]["holders"]
-        if holder["node"] == survivor and holder["state"] != "standby"
+        if holder["node"] == survivor
     }
     cluster.kill("sink-0", "sink-1", "sink-2", lose_disk=True)
     result = cluster.run(*RECOVER, check=False)

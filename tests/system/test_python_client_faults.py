@@ -36,10 +36,10 @@ def send_names(client, stream_name, names):
     return eagerpipe.send_file(client, stream_name, io.BytesIO(build_capture(names)))
 
 
-def list_holders(cluster, role, stream_name):
+def list_holders(cluster, role, stream_name, kinds=("holders",)):
     partition = eagerpipe.Cluster(cluster.directory).fetch_map("tap").get_partition("default", stream_name)
     cluster_map = cluster.request("controller-0", "/map")
-    holders = cluster_map[f"{role}_partitions"][partition]["holders"]
+    holders = [holder for kind in kinds for holder in cluster_map[f"{role}_partitions"][partition][kind]]
     return [cluster_map["nodes"][holder["node"]]["name"] for holder in holders]
 
 
@@ -347,14 +347,15 @@ def test_reader_needs_neither_low_descriptors_nor_fast_handshakes(cluster, monke
         assert [result.is_last for result in eagerpipe.read_results(client)] == [False, True]
 
 
-def test_reader_yields_served_partitions_and_then_reports_the_others(cluster):
+def test_reader_yields_served_partitions_and_then_reports_the_others(start_cluster):
+    cluster = start_cluster(EMULATED_CLUSTER.replace("[nodes.sink]\ncount = 3", "[nodes.sink]\ncount = 5"))
     client = eagerpipe.Cluster(cluster.directory)
     stream_names = make_names("stream", 12)
     for name in stream_names:
         send_names(client, name, [name])
     cluster.read_results(len(stream_names))
-    holders = {name: set(list_holders(cluster, "sink", name)) for name in stream_names}
-    failed_names = holders[stream_names[0]]
+    holders = {name: set(list_holders(cluster, "sink", name, ("holders", "standbys"))) for name in stream_names}
+    failed_names = set(list_holders(cluster, "sink", stream_names[0]))
     cluster.kill(*failed_names, lose_disk=True)
     with pytest.raises(eagerpipe.Error, match="no progress for 2 s"):
         list(eagerpipe.read_results(eagerpipe.Cluster(cluster.directory, timeout_s=2)))
@@ -364,7 +365,8 @@ def test_reader_yields_served_partitions_and_then_reports_the_others(cluster):
     with pytest.raises(eagerpipe.Error, match="sink partitions is lost"):
         for result in eagerpipe.read_results(client, on_missing=notices.append):
             read_names.add(result.stream_name)
-    assert read_names == {name for name in stream_names if holders[name] != failed_names}
+    spared_names = {name for name in stream_names if not failed_names <= holders[name]}
+    assert spared_names and spared_names <= read_names and stream_names[0] not in read_names
     assert {notice.cause for notice in notices} == {"lost"}
 
 

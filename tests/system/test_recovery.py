@@ -84,12 +84,11 @@ def test_losing_two_holders_stops_only_their_streams_and_says_why(start_cluster,
     lost_nodes = {
         index for index, node in enumerate(cluster_map["nodes"]) if node["name"] in ("ingress-0", "ingress-1")
     }
-    lost_names = {
-        stream["name"]
-        for stream in list_streams(cluster)
-        if lost_nodes
-        <= {holder["node"] for holder in cluster_map["ingress_partitions"][stream["partition"]]["holders"]}
-    }
+    holder_nodes = [
+        {holder["node"] for holder in partition["holders"] + partition["standbys"]}
+        for partition in cluster_map["ingress_partitions"]
+    ]
+    lost_names = {stream["name"] for stream in list_streams(cluster) if lost_nodes <= holder_nodes[stream["partition"]]}
     assert 0 < len(lost_names) < len(captures)
 
     cluster.kill("ingress-0", "ingress-1", lose_disk=True)

@@ -221,7 +221,7 @@ def test_recovery_from_a_standby_gives_no_second_end(start_cluster, tmp_path, da
     send_query(cluster, "first")
     finish_stream(cluster, "open")
     readers.read_results()
-    cluster.kill(*list_holders(cluster, "sink", "open")[:2], lose_disk=True)
+    cluster.kill(*list_holders(cluster, "sink", "open"), lose_disk=True)
     cluster.up()
     wait_until(lambda: "empty, corrupt or old" in cluster.run("status", check=False).stdout, "the loss is known")
     cluster.run("cluster", "recover", "--accept-data-loss")
