@@ -56,6 +56,14 @@ three further runs. Three runs with two holders are too few to attribute that to
 - **An appointment ends with its epoch.** After a power loss no holder is a witness, so a map change before the first commit blocked the
   partition again.
 - **Heartbeats are free.** They restarted the timer of the commit index's piggyback, which delayed releases.
+- **A substitution ends when the backup has caught up.** With the primary's ports 70% busy it never did, and 68% of the throughput
+  remained. It now ends after 1 s of progress.
+- **Streams that a standby has spared need no pacing.** Their second copies overloaded a survivor seconds later, and unaffected streams
+  kept 71% of their throughput in 2 of 12 seeds. With their backlog as excess traffic, the worst of 18 seeds is 97%.
+- **The remaining stalls of that surge came from elections, or from moves.** About one seed in 25 still exceeded 10 s without elections
+  and substitutions, and as many without partition moves. Postponing stream moves made it 5 of 40. The cause was the sink's
+  replication queue of up to 3 s, in which the fences of new routes timed out. Limited to 300 ms, it leaves none of 84 seeds above 10 s;
+  limits of 100 ms and 1 s each left three.
 - **A third holder only adds availability.** Two lost disks stop every partition that has both among its three holders, which is three
   times as many partitions as before, because the survivor cannot prove that the two committed nothing without it.
 - **A recovery may keep whatever a standby has.** It keeps the sink's stream entries, which have no payload, and drops the results. The
