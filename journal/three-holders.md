@@ -67,8 +67,8 @@ three further runs. Three runs with two holders are too few to attribute that to
 - **A third holder only adds availability.** Two lost disks stop every partition that has both among its three holders, which is three
   times as many partitions as before, because the survivor cannot prove that the two committed nothing without it.
 - **A recovery may keep whatever a standby has.** It keeps the sink's stream entries, which have no payload, and drops the results. The
-  sink then ends each finished stream with an error whose origin no reader knows. This is open: the stream's entry would have to store
-  its origin, which changes a format and the bytes of every route's start.
+  sink then ended each finished stream with an error whose origin no reader knew. The stream's entry now has the origin of its next
+  chunk, in 8 appended bytes. That also cured the second end after a deletion of the stream's results.
 - **A backup that makes progress may be awaited.** With ports of 1 Mb/s and a backlog of 4 MB, it then blocks commits for over 10 s.
   This is open, too.
 

@@ -104,7 +104,7 @@ struct SubscriptionRefused {
 
 // Messages on the channel. Each abandons the previous result if that is incomplete; it will be read again.
 
-/// The last result that the sink substitutes for a stream's lost ones has the origin of the result before it plus this.
+/// The last result that the sink substitutes for a stream's lost ones has the stream's latest known origin plus this.
 /// A reader that has that origin's results up to the stream's end has lost none, and discards it.
 inline constexpr uint64_t kSubstituteOriginOffset = uint64_t{1} << 62;
 

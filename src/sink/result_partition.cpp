@@ -115,6 +115,7 @@ void ResultPartition::load_entry(const EntryView& entry) {
     stream.pipeline_version = std::max(stream.pipeline_version, state.pipeline_version);
     stream.first_index = state.first_index;
     stream.entry_index = entry.index;
+    stream.origin_id = state.origin_id;
     if (has_restarted(context_.map.get().sink_partitions[id_]) &&
         state.first_index <= get_start_index(&PartitionInfo::index_offset)) {
       earlier_stream_hashes_.insert(hash_generation(state.info));
@@ -192,6 +193,9 @@ void ResultPartition::load_result(const EntryView& entry) {
     stream->is_unreleased = stream->is_unreleased || is_untrimmed(stream->info);
     stream->retained_bytes += get_log_bytes(entry.payload_bytes);
     advance_stream(*stream, result.position.get_next(result.is_partial()), result.prefix, result.is_last);
+    if (stream->origin_id == 0 || entry.index > stream->entry_index) {
+      stream->origin_id = result.get_origin_id();
+    }
     add_record(*stream, entry, result);
   }
 }
@@ -297,12 +301,10 @@ const ResultRecord& ResultPartition::add_record(SinkStream& stream, const EntryV
   TenantResults& results = *stream.results;
   Records& records = results.records;
   const uint64_t offset = std::exchange(results.end_offset, results.end_offset + entry.payload_bytes);
-  const uint64_t origin_id = result.origin_id == 0 ? stream.id : result.origin_id;
-  stream.last_origin_id = origin_id;
-  records.push_back({entry.index, &stream, result.position.sequence, offset, result.result_offset, origin_id,
-                     static_cast<uint32_t>(entry.payload_bytes), result.wall_time_s, result.position.piece_index,
-                     result.is_last, result.is_partial(), result.continues_line, follows_lost_results,
-                     result.start_index != 0});
+  records.push_back({entry.index, &stream, result.position.sequence, offset, result.result_offset,
+                     result.get_origin_id(), static_cast<uint32_t>(entry.payload_bytes), result.wall_time_s,
+                     result.position.piece_index, result.is_last, result.is_partial(), result.continues_line,
+                     follows_lost_results, result.start_index != 0});
   set_unread_bytes(results, results.unread_bytes + get_log_bytes(entry.payload_bytes));
   return records.back();
 }
@@ -410,8 +412,9 @@ EntryIndex ResultPartition::append_stream_entry(SinkStream& stream) {
   if (stream.entry_index == 0 && !record_generation_reuse(stream.info)) {
     return 0;
   }
-  const Bytes metadata = encode(StreamEntry{stream.info, stream.epoch, stream.appended, stream.is_ended, stream.prefix,
-                                            stream.analysis_revision, stream.pipeline_version, stream.first_index});
+  const Bytes metadata =
+      encode(StreamEntry{stream.info, stream.epoch, stream.appended, stream.is_ended, stream.prefix,
+                         stream.analysis_revision, stream.pipeline_version, stream.first_index, stream.origin_id});
   const EntryIndex index = append_entry({.key = stream.id, .metadata = metadata});
   stream.logged = index == 0 ? stream.logged : stream.appended;
   stream.entry_index = std::max(stream.entry_index, index);
@@ -431,6 +434,7 @@ void ResultPartition::record_appended(SinkStream& stream, const ResultEntry& ent
                                       Slice cached_payload) {
   stream.appended = entry.position.get_next(entry.is_partial());
   stream.prefix = entry.prefix;
+  stream.origin_id = entry.get_origin_id();
   stream.has_new_result = true;
   stream.is_ended = entry.is_last;
   stream.abandoned_piece_count = entry.is_partial() ? stream.abandoned_piece_count : 0;

@@ -56,8 +56,9 @@ struct SinkStream : WaitListHook<> {
   EntryIndex first_index = 0;
   /// Of its newest stream entry in the log, committed or not; 0 if there is none.
   EntryIndex entry_index = 0;
-  /// Of the newest result that this primary has seen; 0 if there is none.
-  uint64_t last_origin_id = 0;
+  /// Of the chunk at `appended` when the latest route opened, or of the newest result since; 0 if it is unknown. The
+  /// stream's entry has it too, because a recovery or a deletion can leave none of the results.
+  uint64_t origin_id = 0;
   /// How often the next result has lost an unfinished piece to a suspension.
   uint32_t abandoned_piece_count = 0;
   /// The log space of the result entries that are appended and not released.

@@ -34,6 +34,11 @@ size_t measure_line(const Slice& data) {
 
 }  // namespace
 
+uint64_t find_origin_id(const std::vector<OriginRange>& origins, uint64_t sequence) {
+  const auto next = std::ranges::upper_bound(origins, sequence, {}, &OriginRange::first_sequence);
+  return next == origins.begin() ? 0 : std::prev(next)->origin_id;
+}
+
 ResultWriter::ResultWriter(const ShardContext& context, ReplicatedLog& log, ResultPartition& partition,
                            SinkStream& stream, uint32_t pipeline_version, std::vector<OriginRange> origins)
     : context_(context),
@@ -59,11 +64,6 @@ bool ResultWriter::append_whole_result(const ChunkInfo& chunk, const Slice& data
   context_.tracer->end_wait(stream_.id, sequence_, WaitQueue::kAcceptMark);
   ++sequence_;
   return true;
-}
-
-uint64_t ResultWriter::get_origin_id() const {
-  const auto next = std::ranges::upper_bound(origins_, sequence_, {}, &OriginRange::first_sequence);
-  return next == origins_.begin() ? 0 : std::prev(next)->origin_id;
 }
 
 ResultPrefix ResultWriter::find_prefix(const ChunkInfo& chunk, bool follows_pieces) const {

@@ -7,6 +7,9 @@
 
 namespace eagerpipe {
 
+/// Returns 0 if no range of `origins` has chunk `sequence`.
+uint64_t find_origin_id(const std::vector<OriginRange>& origins, uint64_t sequence);
+
 /// Writes the results of one route to the log as they arrive, and gives each entry an index once ingress has marked its
 /// chunk accepted (I10). It skips what the stream has stored already.
 ///
@@ -66,7 +69,7 @@ class ResultWriter {
   /// The size that the sizes of pieces are fractions of.
   uint64_t get_capacity_bytes() const;
   /// Of result `sequence_`.
-  uint64_t get_origin_id() const;
+  uint64_t get_origin_id() const { return find_origin_id(origins_, sequence_); }
   ResultPrefix find_prefix(const ChunkInfo& chunk, bool follows_pieces) const;
   void skip_stored_bytes(Slice& data);
   Wait begin_piece();

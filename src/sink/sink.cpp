@@ -279,8 +279,8 @@ void Sink::end_lost_streams(ResultPartition& partition, const FinishedStreams& f
                    : "the cluster has lost the stream's later results, because ingress and the sink were restored or "
                      "recovered to different times");
     Slice data = context_.pool.copy(Reserve::kOutput, to_bytes(text));
-    const uint64_t origin_id = stream->last_origin_id != 0 ? stream->last_origin_id + kSubstituteOriginOffset
-                                                           : mix_bits(context_.incarnation ^ stream_id);
+    const uint64_t origin_id = stream->origin_id != 0 ? stream->origin_id + kSubstituteOriginOffset
+                                                      : mix_bits(context_.incarnation ^ stream_id);
     // If the log cannot take the result now, a later query finds the stream again.
     ResultWriter writer(context_, log_, partition, *stream, 0, {{.origin_id = origin_id}});
     writer.set_accepted_count(chunk.sequence + 1);

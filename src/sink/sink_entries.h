@@ -93,6 +93,8 @@ struct StreamEntry {
   /// See SinkStream.
   uint32_t pipeline_version = 0;
   EntryIndex first_index = 0;
+  /// Entries before version 0.4.0 lack it.
+  uint64_t origin_id = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -104,6 +106,7 @@ struct StreamEntry {
     serialize_appended(archive, unused_hops, unused_stage, unused_sequence);
     serialize_appended(archive, position.piece_index, prefix);
     serialize_appended(archive, analysis_revision, pipeline_version, first_index);
+    serialize_appended(archive, origin_id);
   }
 };
 
@@ -126,6 +129,7 @@ struct ResultEntry {
   EntryIndex start_index = 0;
 
   bool is_partial() const { return prefix.byte_count > 0; }
+  uint64_t get_origin_id() const { return origin_id == 0 ? stream_id : origin_id; }
 
   template <class Archive>
   void serialize(Archive& archive) {

@@ -211,6 +211,9 @@ bool SinkRoute::claim_stream() {
     stream.appended = {open_->result_count};
     stream.prefix = {};
   }
+  if (const uint64_t origin_id = find_origin_id(open_->origins, stream.appended.sequence); origin_id != 0) {
+    stream.origin_id = origin_id;
+  }
   partition_->set_route(stream, this);
   sink_.add_to_partition(*this);
   stream_ = &stream;

@@ -163,9 +163,7 @@ def test_only_a_reader_without_the_end_gets_the_error(start_cluster, tmp_path, d
     check_error_counts(readers, int(steps.endswith("close") or "abort" in steps))
 
 
-@pytest.mark.parametrize(
-    "is_deleted", [False, pytest.param(True, marks=mark_known_issue("the sink has no result with the stream's origin"))]
-)
+@pytest.mark.parametrize("is_deleted", [False, True])
 def test_only_a_reader_without_the_end_gets_the_error_after_a_deletion(start_cluster, tmp_path, database, is_deleted):
     cluster = start_cluster(ONE_PARTITION_CLUSTER, "--set", "sink.retention_s=0")
     readers = Readers(cluster, tmp_path, database)
@@ -214,7 +212,6 @@ def test_only_a_reader_without_the_end_gets_the_error_of_a_recovery(start_cluste
     check_error_counts(readers, 0)
 
 
-@mark_known_issue("the standby has the stream's entry, but no result")
 def test_recovery_from_a_standby_gives_no_second_end(start_cluster, tmp_path, database):
     cluster = start_cluster(ONE_PARTITION_CLUSTER)
     readers = Readers(cluster, tmp_path, database)
