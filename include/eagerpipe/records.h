@@ -34,6 +34,7 @@ enum class RecordType : uint16_t {
   kChunkSummary = 8,
   kTcpPosition = 9,
   kCaptureDrops = 10,
+  kFirstFlow = 11,
   /// Types from here to kFirstPluginType belong to the built-in stages after `reassembly`.
   kFirstAnalysisType = 64,
   kFirstPluginType = 1024,
@@ -261,6 +262,20 @@ struct CaptureDropsRecord {
   static constexpr RecordType kType = RecordType::kCaptureDrops;
 
   uint64_t packet_count = 0;
+};
+
+/// Only in a lane, for `decode`: the earliest start of a flow so far, in any lane.
+struct FirstFlowRecord {
+  static constexpr RecordType kType = RecordType::kFirstFlow;
+
+  int64_t time_ns = 0;
+};
+
+/// The tail of a ChunkSummaryRecord after the merge of lanes, where ChunkInfo has the range of the merged records: the
+/// range of the tap's input that the chunk completes.
+struct InputRange {
+  uint64_t offset = 0;
+  uint64_t byte_count = 0;
 };
 
 /// The last record of every chunk.

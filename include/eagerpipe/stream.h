@@ -13,6 +13,10 @@ struct StreamInfo {
   std::string tenant;
   std::string name;
   uint32_t generation = 0;
+  /// A stream in several lanes has one processor per lane at each stage up to `decode`. These two are set for those
+  /// processors only, and are not serialized.
+  uint16_t lane_index = 0;
+  uint16_t lane_count = 1;
 
   bool operator==(const StreamInfo&) const = default;
 

@@ -12,6 +12,10 @@ MutableByteView ChunkCutter::get_space(size_t size) {
     end_ -= start_;
     start_ = 0;
   }
+  if (end_ + size > std::max<size_t>(buffer_.capacity(), chunk_bytes_ / 2) && end_ <= chunk_bytes_) {
+    // Doubling would leave a chunk too small a part of the buffer for extract_bytes.
+    buffer_.reserve(chunk_bytes_ + 2 * size);
+  }
   buffer_.resize(std::max(buffer_.size(), end_ + size));
   return MutableByteView(buffer_).subspan(end_, size);
 }

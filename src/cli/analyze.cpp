@@ -9,8 +9,9 @@
 #include "capture/chunk_cutter.h"
 #include "capture/input_reader.h"
 #include "cli/commands.h"
+#include "cli/lane_option.h"
 #include "cli/standard_output.h"
-#include "pipeline/local_pipeline.h"
+#include "pipeline/lane_pipeline.h"
 #include "pipeline/pipeline_config.h"
 
 namespace eagerpipe {
@@ -23,6 +24,7 @@ struct AnalyzeOptions {
   std::string stream_name;
   std::string config_path;
   uint32_t chunk_bytes = kDefaultChunkBytes;
+  uint16_t lane_count = 1;
 };
 
 /// Writes result lines to stdout, and keeps the first `error` event's message.
@@ -59,26 +61,32 @@ class ResultPrinter {
   std::optional<std::string> error_message_;
 };
 
-std::unique_ptr<LocalPipeline> create_pipeline(const std::string& config_path) {
-  try {
-    return std::make_unique<LocalPipeline>(config_path.empty() ? make_default_pipeline()
-                                                               : read_pipeline_config(config_path));
-  } catch (const std::invalid_argument& error) {
-    throw Error(ExitCode::kBadConfiguration, error.what());
-  }
-}
-
 std::string get_stream_name(const AnalyzeOptions& options) {
   const std::string base_name = options.path == "-" ? "stdin" : std::filesystem::path(options.path).filename().string();
   return options.stream_name.empty() ? base_name : options.stream_name;
 }
 
 void run_analyze(const AnalyzeOptions& options) {
-  const auto pipeline = create_pipeline(options.config_path);
-  InputReader reader(options.path);
-  auto stream = pipeline->open_stream({.tenant = "default", .name = get_stream_name(options)});
-  ChunkCutter cutter(options.chunk_bytes);
+  check_round_bytes(options.lane_count, options.chunk_bytes);
   ResultPrinter printer;
+  const LocalPipeline::ResultHandler print_result = [&](ByteView part) { printer.print(part); };
+  const StreamInfo stream_info{.tenant = "default", .name = get_stream_name(options)};
+  std::optional<LocalPipeline> pipeline;
+  std::optional<LanePipeline> lanes;
+  try {
+    const PipelineSpec spec =
+        options.config_path.empty() ? make_default_pipeline() : read_pipeline_config(options.config_path);
+    if (options.lane_count > 1) {
+      lanes.emplace(spec, stream_info, options.lane_count, print_result);
+    } else {
+      pipeline.emplace(spec);
+    }
+  } catch (const std::invalid_argument& error) {
+    throw Error(ExitCode::kBadConfiguration, error.what());
+  }
+  InputReader reader(options.path);
+  LocalPipeline::Stream stream = pipeline ? pipeline->open_stream(stream_info) : LocalPipeline::Stream();
+  ChunkCutter cutter(options.chunk_bytes);
   std::exception_ptr read_error;
   for (ChunkInfo info; !info.is_last;) {
     if (const auto chunk = cutter.take_chunk()) {
@@ -86,7 +94,8 @@ void run_analyze(const AnalyzeOptions& options) {
       info.byte_count = chunk->bytes.size();
       info.is_last = chunk->is_last;
       info.is_input_damaged = info.is_last && (read_error || info.offset + info.byte_count == 0);
-      pipeline->process_chunk(stream, info, chunk->bytes, [&](ByteView part) { printer.print(part); });
+      lanes ? lanes->process_chunk(info, cutter.extract_bytes(*chunk))
+            : pipeline->process_chunk(stream, info, chunk->bytes, print_result);
       ++info.sequence;
       continue;
     }
@@ -115,6 +124,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       ->transform(CLI::AsSizeValue(true))
       ->check(CLI::Range(1U, kMaxChunkBytes))
       ->capture_default_str();
+  add_lane_option(*command, options->lane_count);
   command->add_option("--stream", options->stream_name, "Stream name in the results; default: the file's base name");
   command->add_option("--config", options->config_path, "TOML file with [[pipeline.stages]] tables");
   command->callback([options] { run_analyze(*options); });

@@ -4,6 +4,7 @@ eagerpipe_add_library(pipeline
   eagerpipe_config
   eagerpipe_decode
   eagerpipe_feature_extraction
+  eagerpipe_lanes
   eagerpipe_reassembly
   eagerpipe_synthetic
   fmt::fmt

@@ -13,4 +13,14 @@ inline std::optional<size_t> find_capture_stage(const PipelineSpec& pipeline) {
   return stage == pipeline.stages.end() ? std::nullopt : std::optional<size_t>(stage - pipeline.stages.begin());
 }
 
+inline constexpr std::string_view kLanePipelineRequirement =
+    "lanes need a pipeline that starts with `reassembly`, and has `decode` and a later stage";
+
+/// The stages up to `decode` run in each lane, because their state is that of single flows. Returns their number, or 0
+/// if the pipeline cannot have lanes.
+inline size_t count_lane_stages(const PipelineSpec& pipeline) {
+  const size_t count = std::ranges::find(pipeline.stages, "decode", &StageSpec::type) - pipeline.stages.begin() + 1;
+  return find_capture_stage(pipeline) == 0 && count < pipeline.stages.size() ? count : 0;
+}
+
 }  // namespace eagerpipe

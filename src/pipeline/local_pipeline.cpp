@@ -40,11 +40,11 @@ void process_all(StreamProcessor& processor, ByteView input, StageOutput& output
 
 }  // namespace
 
-LocalPipeline::LocalPipeline(const PipelineSpec& spec) : version_(spec.version) {
+LocalPipeline::LocalPipeline(const PipelineSpec& spec, size_t begin_index, size_t end_index) : version_(spec.version) {
   if (spec.stages.empty()) {
     throw std::invalid_argument("a pipeline needs at least one stage");
   }
-  for (size_t index = 0; index < spec.stages.size(); ++index) {
+  for (size_t index = begin_index; index < end_index; ++index) {
     stages_.push_back(create_stage(resolve_stage_spec(spec, index)));
     connectors_.push_back(std::make_unique<Connector>());
   }
@@ -62,7 +62,7 @@ LocalPipeline::Stream LocalPipeline::open_stream(const StreamInfo& info, const s
   return stream;
 }
 
-void LocalPipeline::process_chunk(Stream& stream, const ChunkInfo& chunk, ByteView bytes,
+void LocalPipeline::process_parts(Stream& stream, const ChunkInfo& chunk, const std::function<ByteView()>& read_part,
                                   const ResultHandler& handle_result) {
   // The last stage begins first, so that each stage has begun before its input arrives.
   for (size_t index = stages_.size(); index-- > 0;) {
@@ -74,7 +74,7 @@ void LocalPipeline::process_chunk(Stream& stream, const ChunkInfo& chunk, ByteVi
     }
     stream.processors[index]->begin_chunk(chunk, *connectors_[index]);
   }
-  if (!bytes.empty()) {
+  for (ByteView bytes; !(bytes = read_part()).empty();) {
     process_all(*stream.processors[0], bytes, *connectors_[0]);
   }
   for (size_t index = 0; index < stages_.size(); ++index) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "eagerpipe/stage.h"
@@ -21,13 +22,21 @@ class LocalPipeline {
   };
 
   /// Throws std::invalid_argument if `spec` is wrong.
-  explicit LocalPipeline(const PipelineSpec& spec);
+  explicit LocalPipeline(const PipelineSpec& spec) : LocalPipeline(spec, 0, spec.stages.size()) {}
+  /// Has only the stages from `begin_index` up to `end_index`.
+  LocalPipeline(const PipelineSpec& spec, size_t begin_index, size_t end_index);
   ~LocalPipeline();
 
   /// `snapshots` is empty, or has one element per stage.
   Stream open_stream(const StreamInfo& info, const std::vector<Bytes>& snapshots = {});
 
-  void process_chunk(Stream& stream, const ChunkInfo& chunk, ByteView bytes, const ResultHandler& handle_result);
+  void process_chunk(Stream& stream, const ChunkInfo& chunk, ByteView bytes, const ResultHandler& handle_result) {
+    process_parts(
+        stream, chunk, [&] { return std::exchange(bytes, {}); }, handle_result);
+  }
+  /// `read_part` returns the chunk's next bytes, and none at its end.
+  void process_parts(Stream& stream, const ChunkInfo& chunk, const std::function<ByteView()>& read_part,
+                     const ResultHandler& handle_result);
 
  private:
   class Connector;

@@ -20,7 +20,7 @@ struct SandboxSetup {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(stage, stream, pipeline_version, call_timeout_s);
+    archive(stage, stream, stream.lane_index, stream.lane_count, pipeline_version, call_timeout_s);
   }
 };
 

@@ -86,6 +86,7 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
     sequence_ = chunk.sequence;
     event_index_ = 0;
     chunk_summary_ = {};
+    input_range_ = {chunk.offset, chunk.byte_count};
     capture_drop_count_ = 0;
   }
 
@@ -96,6 +97,9 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
       write_flow(record.get_body<FlowFeaturesRecord>(), output);
     } else if (record.type == ChunkSummaryRecord::kType) {
       chunk_summary_ = record.get_body<ChunkSummaryRecord>();
+      if (const ByteView tail = record.get_tail<ChunkSummaryRecord>(); tail.size() >= sizeof input_range_) {
+        std::memcpy(&input_range_, tail.data(), sizeof input_range_);
+      }
     } else if (record.type == CaptureDropsRecord::kType) {
       capture_drop_count_ += record.get_body<CaptureDropsRecord>().packet_count;
     } else if (record.type == AnomalyRecord::kType) {
@@ -109,6 +113,8 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
 
   bool finish_chunk(const ChunkInfo& chunk, StageOutput& output) override {
     ChunkInfo reported_chunk = chunk;
+    reported_chunk.offset = input_range_.offset;
+    reported_chunk.byte_count = input_range_.byte_count;
     reported_chunk.dropped_packet_count += capture_drop_count_;
     write_chunk_object(reported_chunk, chunk_summary_, pipeline_version_, begin_line(chunk_summary_.time_ns, "chunk"));
     end_line(output);
@@ -256,6 +262,7 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
   uint64_t sequence_ = 0;
   uint64_t event_index_ = 0;
   ChunkSummaryRecord chunk_summary_;
+  InputRange input_range_;
   /// Packets that the capture file itself declares as dropped in this chunk.
   uint64_t capture_drop_count_ = 0;
 };

@@ -73,6 +73,9 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
           finish_bytes(record, output);
         }
         return;
+      case RecordType::kFirstFlow:
+        first_flow_ns_ = std::min(first_flow_ns_, record.get_body<FirstFlowRecord>().time_ns);
+        return;
       case RecordType::kFlowUpdate:
         write_flow({.summary = record.get_body<FlowUpdateRecord>().summary}, record.get_tail<FlowUpdateRecord>(),
                    output);

@@ -302,6 +302,12 @@ std::string CaptureReader::describe_damage(Decision decision, ByteView bytes) co
                      offset_);
 }
 
+std::string CaptureReader::describe_unreadable_rest() const {
+  const uint64_t size = get_input_bytes();
+  return size == 0 ? std::string(kEmptyCaptureMessage)
+                   : fmt::format("truncated capture: it cannot be read or decompressed after offset {}", size);
+}
+
 void CaptureReader::skip_to(uint64_t offset) {
   buffer_start_ = buffer_.size();
   offset_ = offset;

@@ -73,6 +73,8 @@ class CaptureReader {
     }
     return parser_.parse_pcap_packet(std::exchange(input, input.subspan(size)).first(size));
   }
+  /// The damage of an input that is empty, or whose rest cannot be read.
+  std::string describe_unreadable_rest() const;
   uint64_t take_dropped_packet_count() { return parser_.take_dropped_packet_count(); }
   Bytes encode_drop_counters() const { return parser_.encode_drop_counters(); }
   size_t get_state_bytes() const { return get_buffered().size() + parser_.get_state_bytes(); }

@@ -2,6 +2,7 @@
 
 #include "stages/reassembly/capture_reader.h"
 #include "stages/reassembly/flow_table.h"
+#include "stages/reassembly/lane_records.h"
 
 namespace eagerpipe {
 
@@ -14,13 +15,37 @@ class FlowPrefetcher {
 
   /// Call it for each item. `input` is the part of the buffer after that item.
   void prefetch_flows(ByteView input) {
+    prefetch_packets(input, [this](ByteView& upcoming) { return reader_.guess_packet(upcoming); });
+  }
+
+  /// The same for the input of a lane.
+  void prefetch_lane_flows(ByteView input) { prefetch_packets(input, take_lane_packet); }
+
+ private:
+  /// The number of packets between a prefetch's first step and the packet's processing.
+  static constexpr size_t kDistance = 8;
+  /// The number of packets between two steps.
+  static constexpr size_t kStepDistance = 3;
+
+  static std::optional<CapturedPacket> take_lane_packet(ByteView& input) {
+    constexpr size_t kHeadBytes = sizeof(RecordHeader) + sizeof(LaneRecord);
+    const size_t size = input.size() < kHeadBytes ? 0 : load_native<uint32_t>(input.data());
+    if (size < kHeadBytes || size > input.size()) {
+      return std::nullopt;
+    }
+    const RecordView record{LaneRecord::kType, std::exchange(input, input.subspan(size)).first(size)};
+    return record.get_body<LaneRecord>().make_packet(record.get_tail<LaneRecord>());
+  }
+
+  template <class PacketTaker>
+  void prefetch_packets(ByteView input, PacketTaker take_packet) {
     size_t packet_count = 1;
     if (upcoming_.size() >= input.size() || upcoming_.data() == nullptr) {
       upcoming_ = input;
       packet_count = kDistance;
     }
     for (; packet_count > 0; --packet_count) {
-      const std::optional<CapturedPacket> captured = reader_.guess_packet(upcoming_);
+      const std::optional<CapturedPacket> captured = take_packet(upcoming_);
       if (!captured) {
         return;
       }
@@ -32,12 +57,6 @@ class FlowPrefetcher {
       }
     }
   }
-
- private:
-  /// The number of packets between a prefetch's first step and the packet's processing.
-  static constexpr size_t kDistance = 8;
-  /// The number of packets between two steps.
-  static constexpr size_t kStepDistance = 3;
 
   /// Runs the first step for `packet`, and the later steps for earlier packets.
   void advance_pipeline(const DecodedPacket& packet) {

@@ -40,9 +40,10 @@ std::pair<int64_t, uint32_t> get_waiting_key(const Flow& flow) {
   return {flow.extension->early_segments.front().time_ns, flow.index};
 }
 
+/// Each of up to 64 lanes has its own range of the 51 bits.
 uint64_t compute_first_flow_id(const StreamInfo& stream) {
   const Bytes identity = encode(stream);
-  return XXH3_64bits(identity.data(), identity.size());
+  return XXH3_64bits(identity.data(), identity.size()) + (uint64_t{stream.lane_index} << 45);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "stages/reassembly/flow_tracker.h"
 #include "stages/reassembly/fragment_table.h"
 #include "stages/reassembly/frame_check_sequence.h"
+#include "stages/reassembly/lane_records.h"
 #include "stages/reassembly/time_jump_buffer.h"
 
 namespace eagerpipe {
@@ -17,8 +18,9 @@ namespace {
 using InputState = CaptureReader::InputState;
 
 constexpr uint8_t kSnapshotVersion = 5;
-/// With a size of 0, it marks a held packet of a quarantined chunk, of which only the time remains.
-constexpr uint16_t kQuarantinedLinkType = UINT16_MAX;
+/// With a size of 0, it marks a held packet of which only the time counts: one of a quarantined chunk or of another
+/// lane.
+constexpr uint16_t kTimeOnlyLinkType = UINT16_MAX;
 
 Anomaly get_anomaly(DecodeStatus status) {
   switch (status) {
@@ -37,7 +39,7 @@ class ReassemblyProcessor final : public StreamProcessor {
  public:
   ReassemblyProcessor(const ReassemblySettings& settings, PayloadHasher& hasher, const StreamInfo& stream,
                       ByteView snapshot)
-      : context_(settings, hasher), flows_(stream, context_) {
+      : is_lane_(stream.lane_count > 1), context_(settings, hasher), flows_(stream, context_) {
     if (!snapshot.empty()) {
       restore(snapshot);
     }
@@ -54,12 +56,13 @@ class ReassemblyProcessor final : public StreamProcessor {
     }
     is_quarantined_ = chunk.is_quarantined;
     has_input_ = false;
+    lane_reader_ = is_lane_ ? std::make_unique<RecordReader>() : nullptr;
     // The tap's bytes have passed the earlier stages by. If those change them, they would replace a valid file header.
     ignores_input_ = is_quarantined_ && reader_.get_input_bytes() != chunk.offset &&
                      reader_.get_framer().get_format() != CaptureFormat::kUnknown;
     if (is_quarantined_) {
-      emit_error(fmt::format("chunk {} ({} bytes at offset {}) made a stage fail and is quarantined", chunk.sequence,
-                             chunk.byte_count, chunk.offset));
+      emit_error(fmt::format("{}chunk {} ({} bytes at offset {}) made a stage fail and is quarantined",
+                             is_lane_ ? "a lane's " : "", chunk.sequence, chunk.byte_count, chunk.offset));
     }
   }
 
@@ -71,6 +74,9 @@ class ReassemblyProcessor final : public StreamProcessor {
     has_input_ = true;
     if (!context_.drain_backlog()) {
       return 0;
+    }
+    if (is_lane_) {
+      return read_lane_records(input, output);
     }
     ByteView rest = input;
     read_items(rest, InputState::kOpen, output);
@@ -155,7 +161,7 @@ class ReassemblyProcessor final : public StreamProcessor {
 
   void handle_item(const CaptureReader::Item& item) {
     if (item.outcome == CaptureParser::Outcome::kPacket) [[likely]] {
-      handle_packet(item.packet, item.offset);
+      handle_packet(item.packet, item.offset, is_quarantined_);
     } else if (item.outcome == CaptureParser::Outcome::kUnknownInterface) {
       ++packet_count_;
       context_.count_undecoded(Anomaly::kUnknownInterface, 1);
@@ -170,10 +176,44 @@ class ReassemblyProcessor final : public StreamProcessor {
     }
   }
 
-  void handle_packet(CapturedPacket packet, uint64_t offset) {
-    if (is_quarantined_) [[unlikely]] {
+  /// Returns the consumed size, as `process` does.
+  size_t read_lane_records(ByteView input, const StageOutput& output) {
+    FlowPrefetcher prefetcher(reader_, flows_.get_table());
+    try {
+      return lane_reader_->read(input, output, [&](const RecordView& record) {
+        if (flows_.has_cold_flows()) {
+          prefetcher.prefetch_lane_flows(context_.get_input_after(record.bytes));
+        }
+        handle_lane_record(record.get_body<LaneRecord>(), record.get_tail<LaneRecord>());
+      });
+    } catch (const std::runtime_error& error) {
+      ignores_input_ = true;
+      emit_error(fmt::format("the rest of a lane's chunk is skipped: {}", error.what()));
+      return input.size();
+    }
+  }
+
+  void handle_lane_record(const LaneRecord& record, ByteView tail) {
+    using Kind = LaneRecord::Kind;
+    if (record.kind == Kind::kPacket || record.kind == Kind::kTime) [[likely]] {
+      handle_packet(record.make_packet(tail), record.offset, is_quarantined_ || record.kind == Kind::kTime);
+    } else if (record.kind == Kind::kFileStart) {
+      file_packet_count_ = 0;
+    } else if (record.kind == Kind::kUnknownInterface) {
+      handle_item({.outcome = CaptureParser::Outcome::kUnknownInterface});
+    } else if (record.kind == Kind::kFirstFlow) {
+      context_.emit(FirstFlowRecord{record.time_ns});
+    } else if (record.kind == Kind::kDrops) {
+      context_.emit(CaptureDropsRecord{record.offset});
+    } else {
+      handle_item({.damage = std::string(to_text(tail)), .may_be_cut = record.kind == Kind::kPossibleCut});
+    }
+  }
+
+  void handle_packet(CapturedPacket packet, uint64_t offset, bool is_time_only) {
+    if (is_time_only) [[unlikely]] {
       // Its time still ends the flows that are due, one of which may be what makes a later stage fail.
-      packet = {.link_type = kQuarantinedLinkType, .time_ns = packet.time_ns};
+      packet = {.link_type = kTimeOnlyLinkType, .time_ns = packet.time_ns};
     } else {
       ++packet_count_;
     }
@@ -185,7 +225,7 @@ class ReassemblyProcessor final : public StreamProcessor {
         release_held_packets(packet.time_ns == CapturedPacket::kNoTime ? kMaxTimeNs : packet.time_ns);
       }
     }
-    if (is_quarantined_ || !held_packets_.is_empty() || is_time_jump(packet.time_ns)) [[unlikely]] {
+    if (is_time_only || !held_packets_.is_empty() || is_time_jump(packet.time_ns)) [[unlikely]] {
       held_packets_.add_packet(packet, offset);
       release_held_packets(std::nullopt);
       return;
@@ -232,19 +272,21 @@ class ReassemblyProcessor final : public StreamProcessor {
       if (verdict == Verdict::kUndecided) {
         return;
       }
-      if (verdict == Verdict::kOutlier) {
-        context_.count_anomaly(Anomaly::kTimeOutlier);
-      } else if (verdict == Verdict::kLasting && is_clock_step()) {
+      if (verdict == Verdict::kLasting && is_clock_step()) {
         context_.count_anomaly(Anomaly::kTimeStep);
         context_.skip_time(time_ns);
-      } else {
+      } else if (verdict != Verdict::kOutlier) {
         advance_time(time_ns);
       }
       if (is_jump && !has_flows) {
         context_.mark_time_unconfirmed();
       }
       const TimeJumpBuffer::Packet packet = held_packets_.take_first_packet();
-      if (packet.link_type != kQuarantinedLinkType || packet.wire_bytes > 0) {
+      const bool is_time_only = packet.link_type == kTimeOnlyLinkType && packet.wire_bytes == 0;
+      if (verdict == Verdict::kOutlier && !(is_time_only && is_lane_)) {
+        context_.count_anomaly(Anomaly::kTimeOutlier);
+      }
+      if (!is_time_only) {
         decode_and_track(packet.get_captured(time_ns), packet.offset);
       }
     }
@@ -321,9 +363,8 @@ class ReassemblyProcessor final : public StreamProcessor {
     }
     fragments_.expire(UINT64_MAX, context_);
     context_.emit_anomalies();
-    if (const uint64_t size = reader_.get_input_bytes(); chunk.is_input_damaged && !reader_.is_within_damage()) {
-      emit_error(size == 0 ? std::string(kEmptyCaptureMessage)
-                           : fmt::format("truncated capture: it cannot be read or decompressed after offset {}", size));
+    if (chunk.is_input_damaged && !reader_.is_within_damage()) {
+      emit_error(reader_.describe_unreadable_rest());
     }
     return true;
   }
@@ -342,10 +383,13 @@ class ReassemblyProcessor final : public StreamProcessor {
   bool is_quarantined_ : 1 = false;
   bool ignores_input_ : 1 = false;
   bool has_input_ : 1 = false;
+  /// The input is LaneRecords, and `reader_` gets none of it.
+  bool is_lane_ : 1;
   /// The packets since the last file header, up to 2.
   uint8_t file_packet_count_ = 2;
   TimeJumpBuffer held_packets_;
   CaptureReader reader_;
+  std::unique_ptr<RecordReader> lane_reader_;
   StreamContext context_;
   FlowTracker flows_;
   FragmentTable fragments_;

@@ -1,0 +1,1 @@
+eagerpipe_add_test(lanes eagerpipe_pipeline eagerpipe_traffic)
