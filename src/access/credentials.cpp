@@ -26,6 +26,7 @@ std::string format_hex(ByteView bytes) {
 bool is_allowed(CredentialKind kind, Service service) {
   switch (service) {
     case Service::kMap:
+    case Service::kLocator:
       return true;
     case Service::kTap:
       return kind == CredentialKind::kTap || kind == CredentialKind::kAdmin;

@@ -72,7 +72,10 @@ class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandl
     channel_->set_handler(*this);
   }
 
+  void on_peer_silent() override { client_.primaries_.search_successors(shard_); }
+
   void on_link_closed(const LinkError& error) override {
+    client_.primaries_.search_successors(shard_);
     error.is_refused ? client_.refuse(error.message) : client_.drop_link(shard_, error.message);
   }
 
@@ -117,6 +120,7 @@ class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandl
       for (const PartitionId id : decode<PartitionsUnavailable>(body).partitions) {
         if (Partition& partition = client_.get_partition(id); partition.reader == shard_) {
           client_.release_partition(partition);
+          client_.primaries_.search_partition(id);
         }
       }
     } else {
@@ -161,6 +165,7 @@ ConsumerClient::ConsumerClient(EventLoop& loop, Transport& transport, MapView& m
       map_(map),
       options_(std::move(options)),
       handler_(handler),
+      primaries_(loop, transport, map, &ClusterMap::sink_partitions, [this] { assign_partitions(); }),
       assign_timer_(loop, [this] { assign_partitions(); }),
       paused_commit_timer_(loop, [this] { repeat_unconfirmed_commits(); }),
       subscription_(map, [this] { assign_timer_.start_after(0s); }) {
@@ -279,7 +284,7 @@ void ConsumerClient::assign_partitions() {
       handler_.on_partition_lost(id);
       mark_caught_up(partition);
     }
-    if (const ShardId primary = map.sink_partitions[id].get_primary(); primary != partition.reader) {
+    if (const ShardId primary = primaries_.get_primary(id); primary != partition.reader) {
       partition.reader = {};
       partition.is_served = false;
       if (map.find_endpoint(primary) != nullptr) {

@@ -10,7 +10,7 @@
 
 #include "client/partition_progress.h"
 #include "protocol/consumer_messages.h"
-#include "routing/map_view.h"
+#include "routing/primary_locator.h"
 #include "transport/transport.h"
 
 namespace eagerpipe {
@@ -137,6 +137,7 @@ class ConsumerClient {
   bool is_refused_ = false;
   std::string last_error_;
   std::map<ShardId, std::unique_ptr<SinkLink>> links_;
+  PrimaryLocator primaries_;
   Timer assign_timer_;
   /// A paused client does not read PartitionsUnavailable, so it cannot know that a sink has dropped its commit.
   Timer paused_commit_timer_;

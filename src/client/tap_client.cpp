@@ -27,6 +27,8 @@ constexpr Duration kMaxRetryHoldTime = 80ms;
 constexpr int kHeldChunkCount = 2;
 constexpr int kMaxChunkTimeoutFactor = 16;
 constexpr Duration kNameInUseRetryDelay = 250ms;
+/// Shorter refusals are usual in an overload, in which a search for another primary would only add connections.
+constexpr Duration kRefusalSearchDelay = 2s;
 constexpr Duration kTransitCheckInterval = 100ms;
 constexpr int kMaxProgressAttemptCount = 4;
 /// A bulk transfer never catches up, so a failure's backlog yields for at most this long.
@@ -41,7 +43,10 @@ class TapClient::IngressLink final : public LinkHandler {
   IngressLink(TapClient& client, ShardId shard)
       : incarnation(client.map_.get().nodes[shard.node].incarnation),
         link(connect_to_shard(client.transport_, client.map_.get(), shard, Service::kTap, *this)),
-        client_(client) {}
+        client_(client),
+        shard_(shard) {}
+
+  void on_peer_silent() override { client_.primaries_.search_successors(shard_); }
 
   void on_link_closed(const LinkError& link_error) override {
     error = link_error;
@@ -69,14 +74,19 @@ class TapClient::IngressLink final : public LinkHandler {
 
  private:
   TapClient& client_;
+  ShardId shard_;
   /// Of the first since the last acknowledgment.
   std::optional<TimePoint> partial_delivery_time_;
 };
 
 TapClient::TapClient(EventLoop& loop, BufferPool& pool, Transport& transport, MapView& map, TapSettings settings)
-    : loop_(loop), pool_(pool), transport_(transport), map_(map), settings_(settings), subscription_(map, [this] {
-        follow_map();
-      }) {}
+    : loop_(loop),
+      pool_(pool),
+      transport_(transport),
+      map_(map),
+      settings_(settings),
+      primaries_(loop, transport, map, &ClusterMap::ingress_partitions, [this] { follow_map(); }),
+      subscription_(map, [this] { follow_map(); }) {}
 
 TapClient::~TapClient() = default;
 
@@ -139,7 +149,8 @@ TapStream::TapStream(TapClient& client, std::string tenant, std::string name, Ta
       request_{.tenant = std::move(tenant),
                .name = std::move(name),
                .tap_id = client.loop_.generate_random() | 1,
-               .checksum_kind = StreamChecksumKind::kOpaque},
+               .checksum_kind = StreamChecksumKind::kOpaque,
+               .accepts_redirects = true},
       reconnect_delay_(client.settings_.initial_reconnect_delay),
       chunk_timeout_(client.settings_.reply_timeout),
       timer_(client.loop_, [this] { on_timer(); }),
@@ -191,6 +202,7 @@ void TapStream::on_timer() {
       chunk_timeout_ = std::min(2 * chunk_timeout_, kMaxChunkTimeoutFactor * client_.settings_.reply_timeout);
       [[fallthrough]];
     default:
+      client_.primaries_.search_partition(partition_);
       retry_connection("ingress does not reply");
   }
 }
@@ -210,10 +222,11 @@ void TapStream::follow_map() {
     catch_up_end_time_ = client_.loop_.get_time() + kMaxCatchUpTime;
     is_idle_ = false;
   }
-  const bool has_changed = partition.get_primary() != primary_ || partition.state == PartitionState::kLost ||
+  const ShardId primary = client_.primaries_.get_primary(partition_);
+  const bool has_changed = primary != primary_ || partition.state == PartitionState::kLost ||
                            (state_ == State::kDisconnected && partition.epoch != partition_epoch_);
   if (has_changed) {
-    primary_ = partition.get_primary();
+    primary_ = primary;
     partition_epoch_ = partition.epoch;
     reconnect_delay_ = client_.settings_.initial_reconnect_delay;
     disconnect(reconnect_delay_);
@@ -234,12 +247,13 @@ void TapStream::connect() {
   partition_ = map.get_partition(request_.tenant, request_.name);
   const PartitionInfo& partition = map.ingress_partitions[partition_];
   partition_epoch_ = partition.epoch;
-  primary_ = partition.get_primary();
+  primary_ = client_.primaries_.get_primary(partition_);
   if (partition.state == PartitionState::kLost) {
     refuse({StreamRefused::Cause::kDataLost, fmt::format("every copy of ingress partition {} is lost", partition_)});
   } else if (map.find_endpoint(primary_) == nullptr) {
     wait_reason_ = fmt::format("ingress partition {} has no primary", partition_);
   } else if (const TapClient::IngressLink& ingress = client_.get_link(primary_); ingress.link == nullptr) {
+    client_.primaries_.search_partition(partition_);
     retry_connection(ingress.error.message);
   } else {
     channel_ = ingress.link->open_channel(mix_bits(request_.tap_id), *this);
@@ -305,6 +319,7 @@ void TapStream::on_sender_closed(bool is_link_lost) {
   } else if (const LinkError error = entry->second->error; error.is_refused) {
     refuse({StreamRefused::Cause::kAccessDenied, error.message});
   } else {
+    client_.primaries_.search_successors(primary_);
     retry_connection(error.message);
   }
 }
@@ -319,6 +334,8 @@ void TapStream::on_reply(MessageType type, ByteView body) {
     handle_opened(decode<StreamOpened>(body));
   } else if (type == Busy::kType) {
     handle_busy(decode<Busy>(body));
+  } else if (type == PrimaryHint::kType) {
+    handle_redirect(decode<PrimaryHint>(body));
   } else if (type == StreamRefused::kType) {
     refuse(decode<StreamRefused>(body));
   } else {
@@ -344,6 +361,7 @@ void TapStream::handle_opened(const StreamOpened& opened) {
   ++attempt_count_;
   request_.generation = opened.generation;
   held_chunk_count_ = 0;
+  has_been_redirected_ = false;
   state_ = State::kSending;
   send_sequence_ = next_sequence;
   resend_end_offset_ = max_send_offset_ = is_reconnect ? max_send_offset_ : 0;
@@ -371,7 +389,22 @@ void TapStream::handle_opened(const StreamOpened& opened) {
   }
 }
 
+void TapStream::handle_redirect(const PrimaryHint& hint) {
+  client_.primaries_.follow_redirect(hint);
+  if (const ShardId primary = client_.primaries_.get_primary(partition_); std::exchange(primary_, primary) != primary) {
+    // Two holders that name each other during an election must not keep the tap in a loop.
+    disconnect(std::exchange(has_been_redirected_, true) ? client_.settings_.initial_reconnect_delay : 0s);
+  } else {
+    retry_connection("ingress has another primary than the cluster map names");
+  }
+}
+
 void TapStream::handle_busy(const Busy& busy) {
+  // A primary that is cut off from its followers replies busy also after its replacement.
+  refusal_time_ = refusal_time_.value_or(client_.loop_.get_time());
+  if (client_.loop_.get_time() - *refusal_time_ >= kRefusalSearchDelay) {
+    client_.primaries_.search_partition(partition_);
+  }
   if (state_ == State::kOpening) {
     state_ = State::kOpenRefused;
   } else if (state_ == State::kSending && busy.sequence >= accepted_sequence_ && busy.sequence <= send_sequence_) {
@@ -402,6 +435,7 @@ void TapStream::accept_chunks(uint64_t next_sequence) {
     return;
   }
   accepted_sequence_ = next_sequence;
+  refusal_time_.reset();
   chunk_timeout_ = client_.settings_.reply_timeout;
   attempt_count_ = 0;
   if (state_ == State::kSending) {

@@ -9,7 +9,7 @@
 
 #include "client/transfer_window.h"
 #include "protocol/tap_messages.h"
-#include "routing/map_view.h"
+#include "routing/primary_locator.h"
 #include "transport/transport.h"
 
 namespace eagerpipe {
@@ -112,6 +112,7 @@ class TapClient {
   std::map<ShardId, uint64_t> acknowledged_bytes_;
   std::map<ShardId, uint64_t> reported_bytes_;
   std::list<TapStream*> streams_;
+  PrimaryLocator primaries_;
   MapView::Subscription subscription_;
 };
 
@@ -172,6 +173,7 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   void refuse(const StreamRefused& refusal);
 
   void handle_opened(const StreamOpened& opened);
+  void handle_redirect(const PrimaryHint& hint);
   void handle_busy(const Busy& busy);
   void accept_chunks(uint64_t next_sequence);
   void restart_reply_timeout();
@@ -207,9 +209,13 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   std::string wait_reason_;
   /// The openings since the last acceptance or busy reply.
   int attempt_count_ = 0;
+  /// Of the first busy reply since the last acceptance.
+  std::optional<TimePoint> refusal_time_;
   /// The reply timeout has expired before the items were delivered; and it has had its last extension.
   bool was_in_transit_ = false;
   bool is_reply_timeout_extended_ = false;
+  /// Since the stream was last opened.
+  bool has_been_redirected_ = false;
   /// The handler has had on_opened for this generation.
   bool is_opened_ = false;
 

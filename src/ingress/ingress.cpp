@@ -399,6 +399,9 @@ void Ingress::on_partition_lost(PartitionId partition) {
   is_primary_[partition] = false;
   quarantine_read_ = {};
   for (IngressStream* stream : std::exchange(streams_by_partition_[partition], {})) {
+    if (TapSession* session = stream->get_tap()) {
+      session->redirect(partition);
+    }
     destroy_stream(*stream);
   }
   tombstones_.drop_partition(partition);

@@ -119,6 +119,7 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
     return reject_invalid(fmt::format("checksum_kind {} is unknown", static_cast<int>(request.checksum_kind)));
   }
   checksum_kind_ = request.checksum_kind;
+  accepts_redirects_ = request.accepts_redirects;
   if (!permitted_tenant_.empty() && permitted_tenant_ != request.tenant) {
     return reject(Cause::kAccessDenied, "the credential does not permit writing to another tenant");
   }
@@ -181,8 +182,8 @@ TapSession::Outcome TapSession::wait_for_partition(PartitionId partition) {
   if (info.state == PartitionState::kLost) {
     return reject(Cause::kDataLost, fmt::format("ingress partition {} has lost both copies", partition));
   }
-  if (info.get_primary() != ingress_.get_context().id) {
-    close();
+  if (ingress_.get_log().get_primary_hint(partition).shard != ingress_.get_context().id) {
+    redirect(partition);
     return Outcome::kDestroyed;
   }
   ingress_.retry_when_acquired(*this);
@@ -498,6 +499,13 @@ TapSession::Outcome TapSession::reject(Cause cause, const std::string& message) 
 
 void TapSession::refuse(Cause cause, const std::string& message) {
   channel_->reply(StreamRefused{cause, message});
+  close();
+}
+
+void TapSession::redirect(PartitionId partition) {
+  if (accepts_redirects_) {
+    channel_->reply(ingress_.get_log().get_primary_hint(partition));
+  }
   close();
 }
 

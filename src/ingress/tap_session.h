@@ -32,6 +32,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   void refuse(StreamRefused::Cause cause, const std::string& message);
   /// The tap opens the stream again.
   void close();
+  /// Closes the session, because this shard does not lead `partition`.
+  void redirect(PartitionId partition);
 
  private:
   enum class Outcome : uint8_t { kHandled, kWaiting, kDestroyed };
@@ -76,6 +78,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   IngressStream* stream_ = nullptr;
   bool is_opened_ = false;
   bool is_exclusive_ = false;
+  bool accepts_redirects_ = false;
   /// A failure has delayed the tap, and every chunk since has queued behind another.
   bool has_stalled_ = false;
   StreamChecksumKind checksum_kind_ = StreamChecksumKind::kUnspecified;

@@ -48,6 +48,8 @@ struct OpenStream {
   bool is_query = false;
   /// The input can be sent later, so a shortage that may last for days ends the tap instead of making it wait.
   bool is_stored_input = false;
+  /// Optional. A shard that does not lead the partition, or stops leading it, replies with a PrimaryHint.
+  bool accepts_redirects = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -56,6 +58,7 @@ struct OpenStream {
     serialize_appended(archive, checksum_kind);
     serialize_appended(archive, is_query);
     serialize_appended(archive, is_stored_input);
+    serialize_appended(archive, accepts_redirects);
   }
 };
 

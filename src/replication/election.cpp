@@ -13,9 +13,11 @@ namespace {
 /// kTimeoutTicksPerHolder longer, so that the one with the payloads usually wins unopposed.
 constexpr uint32_t kElectionTimeoutTicks = 5;
 constexpr uint32_t kTimeoutTicksPerHolder = 2;
-/// Clients find the primary in the map. If the controller has not named an election's winner after this many ticks, it
-/// is probably unavailable, so the map's first holder takes the partition back.
-constexpr uint32_t kReclaimTicks = 10;
+/// A closed link shortens that wait to this. A primary that still runs reconnects at its next tick.
+constexpr uint32_t kReconnectTicks = 2;
+/// If the controller has not named an election's winner after this many ticks, it is probably unavailable. The map's
+/// first holder then takes the partition back, which restores the balance, and serves those who only read the map.
+constexpr uint32_t kReclaimTicks = 50;
 
 }  // namespace
 
@@ -30,6 +32,12 @@ Election::Election(const ShardContext& context, LogStore& store, StepQueue& step
       restorer_(restorer),
       source_(source),
       partitions_((context.map.get().*table).size()),
+      announcer_(context.transport, partitions_.size(),
+                 [this](PartitionId partition) {
+                   return partitions_[partition].has_primary_changed ? std::optional(get_announced_hint(partition))
+                                                                     : std::nullopt;
+                 }),
+      announce_task_(context.loop, [this] { send_announcements(); }),
       retry_task_(context.loop, [this] { retry_waiting_messages(); }),
       continue_task_(context.loop, [this] { continue_candidacies(); }) {
   primary.set_promise_handler(*this);
@@ -91,6 +99,50 @@ void Election::retry_waiting_messages() {
 
 void Election::on_link_lost(const PrimaryLink& link) {
   std::erase_if(waiting_prepares_, [&](const auto& waiting) { return waiting.second.link == &link; });
+  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+    if (Partition& state = partitions_[partition]; state.has_primary && follower_.is_following(partition, link)) {
+      state.silent_tick_count = std::max(state.silent_tick_count, kElectionTimeoutTicks - kReconnectTicks);
+    }
+  }
+}
+
+std::optional<Holder> Election::find_term_owner(PartitionId partition, uint32_t term) const {
+  const PartitionInfo& assignment = get_assignment(partition);
+  const auto holders = assignment.list_holders();
+  const size_t index = (term - assignment.epoch) % kMaxHolderCount;
+  return is_term_of_epoch(term, assignment.epoch) && index < holders.size() ? std::optional(holders[index])
+                                                                            : std::nullopt;
+}
+
+void Election::announce_term(PartitionId partition, uint32_t term) {
+  const ShardId previous_primary = get_announced_hint(partition).shard;
+  partitions_[partition].announced_term = std::max(partitions_[partition].announced_term, term);
+  if (get_announced_hint(partition).shard != previous_primary) {
+    partitions_[partition].has_primary_changed = true;
+    unannounced_partitions_.insert(partition);
+    announce_task_.schedule();
+  }
+}
+
+PrimaryHint Election::get_announced_hint(PartitionId partition) const {
+  const PartitionInfo& assignment = get_assignment(partition);
+  const uint32_t term = partitions_[partition].announced_term;
+  const std::optional<Holder> owner = find_term_owner(partition, term);
+  return owner && assignment.state == PartitionState::kActive
+             ? PrimaryHint{partition, term, owner->shard}
+             : PrimaryHint{partition, assignment.epoch, assignment.get_primary()};
+}
+
+PrimaryHint Election::get_primary_hint(PartitionId partition) const {
+  // A voter's redirect can overtake its promise.
+  const auto candidacy = candidacies_.find(partition);
+  return candidacy != candidacies_.end() ? PrimaryHint{partition, candidacy->second.term, context_.id}
+                                         : get_announced_hint(partition);
+}
+
+void Election::send_announcements() {
+  announcer_.announce_changes(std::exchange(unannounced_partitions_, {}));
+  primary_.get_handler().on_primary_changed();
 }
 
 VoteHandler::Verdict Election::judge_term(const PrimaryLink& link, PartitionId partition, uint32_t term) const {
@@ -102,10 +154,9 @@ VoteHandler::Verdict Election::judge_term(const PrimaryLink& link, PartitionId p
   if (term < state.epoch || assignment.epoch != state.epoch || state.membership == Membership::kNone) {
     return Verdict::kIgnore;
   }
-  const auto holders = assignment.list_holders();
-  const size_t owner_index = (term - state.epoch) % kMaxHolderCount;
-  const bool is_owner = owner_index < holders.size() && holders[owner_index].shard == link.get_primary().primary &&
-                        holders[owner_index].incarnation == link.get_primary().primary_incarnation;
+  const std::optional<Holder> owner = find_term_owner(partition, term);
+  const Hello& sender = link.get_primary();
+  const bool is_owner = owner && owner->shard == sender.primary && owner->incarnation == sender.primary_incarnation;
   return is_owner ? Verdict::kAccept : Verdict::kIgnore;
 }
 
@@ -138,6 +189,7 @@ void Election::on_prepare(PrimaryLink& link, const Prepare& prepare) {
     if (is_outbid || (is_rival && state.protects_primary())) {
       return refuse_term(link, partition, prepare.term);
     }
+    announce_term(partition, prepare.term);
   }
   if (verdict == Verdict::kWait || !try_step_down(partition)) {
     waiting_prepares_[{partition, candidate}] = {&link, prepare};
@@ -168,6 +220,7 @@ VoteHandler::Verdict Election::judge_primary(PrimaryLink& link, PartitionId part
     refuse_term(link, partition, term);
     return Verdict::kIgnore;
   }
+  announce_term(partition, term);
   if (!try_step_down(partition)) {
     return Verdict::kWait;
   }
@@ -195,6 +248,9 @@ void Election::promise_term(PartitionId partition, uint32_t term, ShardId shard)
   state.rival_term = is_new_shard ? state.promised_term : state.rival_term;
   state.promised_term = term;
   state.promised_shard = shard;
+  if (shard.is_valid()) {
+    announce_term(partition, term);
+  }
   state.has_primary = state.is_offering = false;
   state.deposed_tick_count = 0;
 }

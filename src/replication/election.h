@@ -3,10 +3,12 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "replication/follower.h"
 #include "replication/primary.h"
+#include "replication/primary_announcer.h"
 #include "replication/restore_source.h"
 #include "replication/restorer.h"
 
@@ -36,6 +38,8 @@ class Election final : public VoteHandler, public PromiseHandler {
   /// Detects silent primaries, and repeats the requests of the candidacies.
   void run_tick();
   void add_to_report(LogReport& report) const;
+  /// As ReplicatedLog::get_primary_hint.
+  PrimaryHint get_primary_hint(PartitionId partition) const;
   /// The elections that this shard has won although the map names another primary.
   uint64_t get_takeover_count() const { return takeover_count_; }
 
@@ -60,6 +64,9 @@ class Election final : public VoteHandler, public PromiseHandler {
     /// The highest term that this shard has bid, or that a voter has required. No term is bid twice, because a late
     /// promise would then be judged by a later listing than the one that it was given under.
     uint32_t highest_term = 0;
+    /// The highest term of the epoch that this shard has promised or heard of as won, and whose owner it tells clients.
+    uint32_t announced_term = 0;
+    bool has_primary_changed = false;
     /// `promised_shard`, which may be this one, has won `promised_term`.
     bool has_primary = false;
     /// `promised_shard` has its quorum, and fetches from this copy.
@@ -142,6 +149,11 @@ class Election final : public VoteHandler, public PromiseHandler {
   /// unload the partition (I14), and the waiting messages are then retried.
   bool try_step_down(PartitionId partition);
   void refuse_term(PrimaryLink& link, PartitionId partition, uint32_t term);
+  /// Null unless `term` is of the map's epoch, and belongs to a holder.
+  std::optional<Holder> find_term_owner(PartitionId partition, uint32_t term) const;
+  void announce_term(PartitionId partition, uint32_t term);
+  PrimaryHint get_announced_hint(PartitionId partition) const;
+  void send_announcements();
   Promise describe_copy(PartitionId partition) const;
   void watch_primary(PartitionId partition, const absl::flat_hash_set<ShardId>& heard_shards);
 
@@ -184,6 +196,9 @@ class Election final : public VoteHandler, public PromiseHandler {
   /// By partition and sender.
   std::map<std::pair<PartitionId, ShardId>, WaitingPrepare> waiting_prepares_;
   uint64_t takeover_count_ = 0;
+  std::set<PartitionId> unannounced_partitions_;
+  PrimaryAnnouncer announcer_;
+  Task announce_task_;
   Task retry_task_;
   Task continue_task_;
 };

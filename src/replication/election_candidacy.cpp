@@ -11,7 +11,7 @@
 namespace eagerpipe::replication {
 namespace {
 
-/// Only the map's first holder bids the last terms of an epoch, so that clients can find the last winner.
+/// Only the map's first holder bids the last terms of an epoch, so that it can always take the partition back.
 constexpr uint32_t kReservedTermCount = kTermsPerEpoch / 8;
 
 /// Orders copies by how late their history is. Among equals, one without a gap has more of it.
@@ -96,8 +96,13 @@ void Election::start_candidacy(PartitionId partition, bool is_handover) {
 }
 
 void Election::end_candidacy(PartitionId partition) {
-  if (const auto candidacy = candidacies_.extract(partition);
-      candidacy && candidacy.mapped().phase != Candidacy::Phase::kVoting) {
+  const auto candidacy = candidacies_.extract(partition);
+  if (!candidacy) {
+    return;
+  }
+  // The requests that have waited for this candidacy may need a redirect.
+  announce_task_.schedule();
+  if (candidacy.mapped().phase != Candidacy::Phase::kVoting) {
     follower_.stop_following(partition, false);
     restorer_.end_election_merge(partition);
     partitions_[partition].silent_tick_count = 0;
@@ -135,6 +140,7 @@ void Election::on_refusal(const Refusal& refusal) {
   }
   state.highest_term = std::max(state.highest_term, refusal.required_term);
   if (primary_.is_leading(partition) && refusal.primary_term > primary_.get_term(partition)) {
+    announce_term(partition, refusal.primary_term);
     try_step_down(partition);
   } else if (is_primary && refusal.required_term > refusal.term && state.epoch == get_assignment(partition).epoch) {
     // The follower has promised a candidate that did not win, and follows only a higher term.
@@ -167,7 +173,7 @@ void Election::count_votes(PartitionId partition, Candidacy& candidacy) {
     promise_term(partition, candidacy.term, context_.id);
     return win_election(partition);
   }
-  // A primary without a follower commits nothing. It can serve readers, but only those that find it in the map.
+  // A primary without a follower commits nothing. It can serve readers, but no other holder would name it to them.
   const bool is_useful =
       (is_first_holder(partition) && !candidacy.is_handover) ||
       std::ranges::any_of(candidacy.voters, [](const Voter& voter) { return voter.is_holder && voter.promise; });

@@ -263,12 +263,12 @@ void Follower::on_backfill_end(PrimaryLink& link, const SessionIndex& position) 
 }
 
 void Follower::on_link_lost(PrimaryLink& link) {
+  votes_->on_link_lost(link);
   for (Partition& state : partitions_) {
     state.link = state.link == &link ? nullptr : state.link;
   }
   restorer_.remove_link(link);
   prover_.remove_link(link);
-  votes_->on_link_lost(link);
   std::erase_if(waiting_manifests_, [&](const auto& waiting) { return waiting.second.link == &link; });
   links_.remove_if([&](const PrimaryLink& other) { return &other == &link; });
 }

@@ -54,6 +54,9 @@ class Follower final : private PrimaryLinkHandler {
   void run_tick();
   /// Whether a session is filling the copy's gap.
   bool has_session(PartitionId partition) const { return partitions_[partition].link != nullptr; }
+  bool is_following(PartitionId partition, const PrimaryLink& link) const {
+    return partitions_[partition].link == &link;
+  }
   /// Whether this term's manifest lacks committed entries of the copy. Such a manifest is not answered.
   bool is_ahead_of_primary(PartitionId partition) const { return partitions_[partition].is_ahead_of_primary; }
   /// Replaces the claim of `primary`, which may be this shard, on this shard's log.

@@ -142,7 +142,7 @@ class MappedLogShard final : public LogShard {
       if (primary_->is_acquired(partition)) {
         ++acquired_count;
         stalled_count += primary_->is_follower_stalled(partition, kLoadControl.holder_stall_delay) ? 1 : 0;
-      } else if (get_assignments()[partition].get_primary() == context_->id) {
+      } else if (get_primary_hint(partition).shard == context_->id) {
         ++stalled_count;
       }
       copy_count += copy.header != CopyHeader{} ? 1 : 0;
@@ -172,6 +172,7 @@ class MappedLogShard final : public LogShard {
   }
 
   void set_handler(LogHandler& handler) override { primary_->set_handler(handler); }
+  PrimaryHint get_primary_hint(PartitionId partition) const override { return election_->get_primary_hint(partition); }
   uint32_t get_epoch(PartitionId partition) const override { return primary_->get_term(partition); }
   EntryIndex get_next_index(PartitionId partition) const override {
     return store_.get_partition(partition).header.last_index + 1;

@@ -42,9 +42,6 @@ struct LogSettings {
   }
 };
 
-/// `&ClusterMap::ingress_partitions` or `&ClusterMap::sink_partitions`.
-using PartitionTable = std::vector<PartitionInfo> ClusterMap::*;
-
 /// Destroy it after its role, and before its disk, transport, pool and loop.
 class LogShard : public ReplicatedLog {
  public:

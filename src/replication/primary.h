@@ -34,6 +34,7 @@ class Primary final : private FollowerLinkHandler {
           TrafficClass backfill_class);
 
   void set_handler(LogHandler& handler) { handler_ = &handler; }
+  LogHandler& get_handler() const { return *handler_; }
   void set_promise_handler(PromiseHandler& handler) { promise_handler_ = &handler; }
   /// `handler` has its own sessions on the links, and gets all their updates and losses too.
   void set_offer_handler(FollowerLinkHandler& handler) { offer_handler_ = &handler; }

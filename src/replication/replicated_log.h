@@ -16,6 +16,7 @@
 #include "base/buffer_pool.h"
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "protocol/locator_messages.h"
 #include "replication/partition_lag.h"
 #include "replication/space_claim.h"
 #include "storage/branch_path.h"
@@ -82,6 +83,8 @@ class LogHandler {
   virtual void on_partition_acquired(PartitionId partition) = 0;
   /// The callee destroys its writers and reads of the partition. Not called if only the backups change.
   virtual void on_partition_lost(PartitionId partition) = 0;
+  /// ReplicatedLog::get_primary_hint may have changed for any partition, without a new map.
+  virtual void on_primary_changed() {}
   /// Loads the state that on_committed needs for an entry with `key`; see base/prefetch.h.
   virtual void prefetch_for_commit(PartitionId /*partition*/, uint64_t /*key*/, size_t /*depth*/) const {}
   /// In index order, for each entry that was finished since on_partition_acquired. Its releases are already applied.
@@ -108,6 +111,9 @@ class ReplicatedLog {
   /// whether none is left.
   virtual bool visit_next_entries(PartitionId partition, EntryIndex& index, size_t max_count,
                                   const EntryVisitor& visitor) const = 0;
+
+  /// The shard to which requests for the partition go. If it is this one, they wait for on_partition_acquired.
+  virtual PrimaryHint get_primary_hint(PartitionId partition) const = 0;
 
   // The following need a partition between on_partition_acquired and on_partition_lost.
 

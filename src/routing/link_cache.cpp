@@ -93,7 +93,10 @@ class LinkCache::Peer final : public LinkHandler {
     cache_.on_message_(shard_, type, body);
   }
 
+  void on_peer_silent() override { cache_.on_fault_(shard_); }
+
   void on_link_closed(const LinkError& /*error*/) override {
+    cache_.on_fault_(shard_);
     // A failed attempt to connect has carried no data.
     link_.reset();
     is_connected_ = false;

@@ -21,6 +21,8 @@ class LinkCache {
             MessageHandler on_message = nullptr);
   ~LinkCache();
 
+  /// `handler` runs when a link has failed, and repeatedly while its peer is silent.
+  void set_fault_handler(std::function<void(ShardId)> handler) { on_fault_ = std::move(handler); }
   /// Returns the link if it is connected. Otherwise returns null, and connects unless an attempt has just failed.
   Link* request_link(ShardId shard);
 
@@ -36,6 +38,7 @@ class LinkCache {
   Service service_;
   std::function<void()> on_connected_;
   MessageHandler on_message_;
+  std::function<void(ShardId)> on_fault_ = [](ShardId /*shard*/) {};
   std::map<ShardId, std::unique_ptr<Peer>> peers_;
   MapView::Subscription map_subscription_;
   Timer expiry_timer_;

@@ -9,6 +9,9 @@
 
 namespace eagerpipe {
 
+/// `&ClusterMap::ingress_partitions` or `&ClusterMap::sink_partitions`.
+using PartitionTable = std::vector<PartitionInfo> ClusterMap::*;
+
 /// The newest cluster map that one event loop knows.
 class MapView {
  public:

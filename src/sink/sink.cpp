@@ -124,7 +124,7 @@ void Sink::on_partition_acquired(PartitionId id) {
 }
 
 void Sink::on_partition_lost(PartitionId id) {
-  routes_by_partition_[id].drain([this](SinkRoute& route) { remove(route); });
+  routes_by_partition_[id].drain([](SinkRoute& route) { route.redirect(); });
   queries_.erase(id);
   subscriptions_.visit_all([id](Subscription& subscription) { subscription.drop_partition(id); });
   discard_partition(std::move(partitions_[id]));

@@ -182,10 +182,11 @@ bool SinkRoute::claim_stream() {
   const PartitionInfo& assignment = context.map.get().sink_partitions[partition_id_];
   partition_ = sink_.find_partition(partition_id_);
   if (partition_ == nullptr) {
-    if (context.map.get().version < open_->map_version || assignment.get_primary() == context.id) {
+    if (context.map.get().version < open_->map_version ||
+        sink_.get_log().get_primary_hint(partition_id_).shard == context.id) {
       return retry_attach("the sink partition has no second copy yet");
     }
-    reset_route("the sink partition has moved");
+    redirect();
     return false;
   }
   const SinkStream* known_stream = partition_->find_stream(open_->stream_id);
@@ -228,6 +229,14 @@ bool SinkRoute::retry_attach(const std::string& reason, RouteReset::Cause cause)
     reset_route(reason, cause);
   }
   return false;
+}
+
+void SinkRoute::redirect() {
+  // The last stage chooses the sink, and resets the route in turn.
+  if (stage_count_ > 0) {
+    input_->reply(sink_.get_log().get_primary_hint(partition_id_));
+  }
+  reset_route("the sink partition has moved");
 }
 
 void SinkRoute::reset_route(const std::string& message, RouteReset::Cause cause) {

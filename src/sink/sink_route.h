@@ -30,6 +30,8 @@ class SinkRoute final : public WaitListHook<>, public WaitListHook<ResultPartiti
   bool advance();
   /// Called when an entry of the stream has committed.
   void handle_commit();
+  /// Destroys this route, because this shard does not lead its partition.
+  void redirect();
   void prefetch_for_commit() const { prefetch_channel(feedback_.get()); }
 
  private:

@@ -166,10 +166,12 @@ enum class Service : uint8_t {
   kReplication = 6,
   kControl = 7,
   kProbe = 8,
+  kLocator = 9,
 };
 
 inline bool is_client_service(Service service) {
-  return service == Service::kMap || service == Service::kTap || service == Service::kConsumer;
+  return service == Service::kMap || service == Service::kTap || service == Service::kConsumer ||
+         service == Service::kLocator;
 }
 
 enum class CredentialKind : uint8_t { kTap, kConsumer, kAdmin, kNode };
@@ -196,6 +198,8 @@ class LinkHandler {
   virtual void on_message(MessageType /*type*/, ByteView /*body*/) { throw FormatError("unexpected control message"); }
   /// The peer opened a channel. The callee sets its handler, which gets on_readable afterwards.
   virtual void on_channel(std::unique_ptr<ChannelReceiver> /*channel*/) { throw FormatError("unexpected channel"); }
+  /// Repeated while an answer is overdue by a quarter of the link's timeout, until it arrives or the link closes.
+  virtual void on_peer_silent() {}
   /// Called before the channels' handlers. No call follows.
   virtual void on_link_closed(const LinkError& error) = 0;
 };

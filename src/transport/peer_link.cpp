@@ -320,6 +320,9 @@ void PeerLink::notify_handlers() {
     try {
       inbound_.notify_handlers();
       outbound_.notify_handlers();
+      if (std::exchange(is_silence_notification_due_, false) && handler_ != nullptr) {
+        handler_->on_peer_silent();
+      }
     } catch (const FormatError& error) {
       close({.message = error.what()});
     }

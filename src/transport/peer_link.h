@@ -161,6 +161,7 @@ class PeerLink final : private ConnectionHandler {
   /// Since the last tick, bytes arrived or nothing was awaited.
   bool has_partial_delivery_ = false;
   bool has_heard_peer_ = true;
+  bool is_silence_notification_due_ = false;
   Duration silence_duration_{};
   /// Its value when a connection was last replaced in this silence.
   Duration replacement_silence_duration_{};

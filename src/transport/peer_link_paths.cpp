@@ -381,6 +381,10 @@ void PeerLink::check_liveness(Duration elapsed) {
     }
     return abort({.message = fmt::format("{} did not answer for {} ms", peer_name_, timeout / 1ms)});
   }
+  if (silence_duration_ > timeout / 4 + 2 * sender_.get_base_round_trip()) {
+    is_silence_notification_due_ = true;
+    notify_task_.schedule();
+  }
   if (opener_ && timeouts_.is_adaptive() && state_ < State::kClosing) {
     replace_silent_connection();
   }

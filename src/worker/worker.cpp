@@ -52,6 +52,7 @@ Worker::Worker(const ShardContext& context, const WorkerSettings& settings, cons
                                              .list_streams = [this](ShardId shard) { return list_streams(shard); }});
   } else {
     sink_links_.emplace(context_, Service::kRoute, on_available);
+    sink_links_->set_fault_handler([this](ShardId shard) { sink_primaries_.search_successors(shard); });
   }
   maintenance_timer_.start_periodic(kLoadControl.interval);
 }
@@ -65,13 +66,27 @@ std::optional<NodeSelector::Choice> Worker::choose_next_hop(const RouteOpen& rou
   if (selector_) {
     return selector_->choose_shard(route);
   }
-  const ShardId sink = context_.map.get().sink_partitions[route.partition].get_primary();
+  const ShardId sink = sink_primaries_.get_primary(route.partition);
   Link* link = sink_links_->request_link(sink);
   return link == nullptr ? std::nullopt : std::optional(NodeSelector::Choice{sink, link});
 }
 
 void Worker::connect_routes() {
   unconnected_routes_.drain([](WorkerRoute& route) { route.open_missing_channel(); });
+}
+
+void Worker::follow_sink_primaries() {
+  std::vector<WorkerRoute*> misdirected_routes;
+  for (const auto& [id, route] : routes_) {
+    if (route->get_next_hop().is_valid() &&
+        route->get_next_hop() != sink_primaries_.get_primary(route->get_partition())) {
+      misdirected_routes.push_back(route.get());
+    }
+  }
+  for (WorkerRoute* route : misdirected_routes) {
+    route->reset_route({.message = "the sink partition has moved"});
+  }
+  connect_routes();
 }
 
 void Worker::remove(WorkerRoute& route) {

@@ -6,6 +6,7 @@
 #include <absl/container/btree_map.h>
 
 #include "routing/node_selector.h"
+#include "routing/primary_locator.h"
 #include "worker/capacity_estimator.h"
 #include "worker/move_planner.h"
 #include "worker/turn_scheduler.h"
@@ -29,6 +30,7 @@ class Worker final : public Role {
   uint32_t get_loaded_version() const { return loaded_version_; }
 
   std::optional<NodeSelector::Choice> choose_next_hop(const RouteOpen& route);
+  void follow_redirect(const PrimaryHint& hint) { sink_primaries_.follow_redirect(hint); }
   bool is_last_stage() const { return !selector_; }
   bool has_move_target(ShardId source, double byte_rate) {
     return !selector_ || selector_->has_move_target(source, byte_rate);
@@ -51,6 +53,8 @@ class Worker final : public Role {
  private:
   void accept_route(std::unique_ptr<ChannelReceiver> channel);
   void connect_routes();
+  /// Resets the routes that lead to a replaced sink primary, which may be silent.
+  void follow_sink_primaries();
   void run_maintenance();
   /// Creates the stage of a new pipeline version while the routes continue with theirs, and then tells them.
   void load_current_stage();
@@ -82,6 +86,8 @@ class Worker final : public Role {
   /// The last stage has sink_links_, the others selector_.
   std::optional<NodeSelector> selector_;
   std::optional<LinkCache> sink_links_;
+  PrimaryLocator sink_primaries_{context_.loop, context_.transport, context_.map, &ClusterMap::sink_partitions,
+                                 [this] { follow_sink_primaries(); }};
   LinkCache ingress_links_{context_, Service::kFeedback, [this] { connect_task_.schedule(); }};
   AcceptedLinks producer_links_;
   TurnScheduler scheduler_;

@@ -283,6 +283,10 @@ void WorkerRoute::on_writable() {
 }
 
 void WorkerRoute::on_reply(MessageType type, ByteView body) {
+  if (type == PrimaryHint::kType) {
+    worker_.follow_redirect(decode<PrimaryHint>(body));
+    return reset_route({.message = "the sink partition has moved"});
+  }
   if (type == MoveRequest::kType) {
     const auto request = decode<MoveRequest>(body);
     if (!request.is_state_full && !request.is_sandbox_needed &&

@@ -169,7 +169,7 @@ TEST_F(ElectionTest, DeposedPrimaryCommitsAndProvesNothingAndThenReclaimsThePart
   set_isolated(kPrimary, false);
   ASSERT_TRUE(simulation_.run_until([this] { return !is_leading(kPrimary); }, 5s));
   EXPECT_LT(cluster_.get_client(kPrimary).get_proof_time(), request_time);
-  ASSERT_TRUE(wait_until_leading(kPrimary, 3s));
+  ASSERT_TRUE(wait_until_leading(kPrimary, 7s));
   EXPECT_FALSE(is_leading(kBackup));
   EXPECT_EQ(get_counter(kPrimary, "entry_count"), 2U);
 }

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/sim/scripted_cluster.h"
 
@@ -118,25 +117,6 @@ TEST_F(StandbyPartitionTest, StatusNamesAStandbyThatMissesANode) {
   simulation_.run_for(3s);
   EXPECT_THAT(execute_request("status").body["problems"],
               testing::ElementsAre("node " + standby + " gets no heartbeats of 1 nodes, such as sink-1"));
-}
-
-/// A test suite has one fixture class, and KnownIssue has tests of other areas too.
-class LeaderlessCluster : public ScriptedClusterTest {
- public:
-  void TestBody() override {
-    add_stream(3, 1000, 1s);
-    start_cluster();
-    cluster_->get_store().set_available(false);
-    get_holder(kIngressRole, 0).stop(false);
-    cluster_->start_load();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_all_results(10s)), "stream0 has 0 of 3 accepted");
-    cluster_->get_store().set_available(true);
-    EXPECT_TRUE(wait_for_all_results(10s));
-  }
-};
-
-TEST(KnownIssue, HolderIsReplacedWithoutEtcd) {
-  LeaderlessCluster().TestBody();
 }
 
 }  // namespace

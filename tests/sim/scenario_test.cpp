@@ -16,10 +16,10 @@ std::string read_scenario(const std::filesystem::path& path) {
   return bench::read_scenario_text(kScenarioDirectory / path, {});
 }
 
-TEST(SimulatedScenarioTest, StormStallsStreamsForLongerThanTheFailureTimeoutAndPasses) {
+TEST(SimulatedScenarioTest, StormStallsStreamsForLongerThanTheElectionTimeoutAndPasses) {
   const bench::Report report = bench::create_report(simulate_scenario(read_scenario("faults/crash_node.json")));
   EXPECT_TRUE(report["passed"]) << bench::format_report(report);
-  EXPECT_THAT(report["metrics"]["max_stall_s"].get<double>(), testing::DoubleNear(2.2, 0.8));
+  EXPECT_THAT(report["metrics"]["max_stall_s"].get<double>(), testing::AllOf(testing::Gt(0.5), testing::Lt(2)));
 }
 
 TEST(SimulatedScenarioTest, BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFull) {

@@ -36,6 +36,7 @@ class MemoryLog final : public ReplicatedLog {
   }
 
   void set_handler(LogHandler& handler) override { handler_ = &handler; }
+  PrimaryHint get_primary_hint(PartitionId partition) const override { return {partition, 1, primary}; }
   uint32_t get_epoch(PartitionId /*partition*/) const override { return 1; }
   EntryIndex get_next_index(PartitionId /*partition*/) const override { return last_index + 1; }
   Branch get_branch(PartitionId /*partition*/) const override { return {}; }
@@ -101,6 +102,7 @@ class MemoryLog final : public ReplicatedLog {
   uint64_t backup_bytes = 0;
   std::map<EntryIndex, StoredEntry> entries;
   EntryIndex last_index = 0;
+  ShardId primary;
   /// The most entries that one commit has released.
   size_t max_released_count = 0;
 

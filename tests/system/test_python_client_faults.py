@@ -205,6 +205,24 @@ def test_tap_leaves_a_replaced_primary_before_its_silence_timeout(cluster, monke
     assert read_delivery(cluster).counts == {"query": 1}
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_tap_and_reader_find_the_elected_primaries_without_a_controller(cluster, signal_number):
+    cluster.wait_until_healthy()
+    client = eagerpipe.Cluster(cluster.directory)
+    primaries = [list_holders(cluster, role, "stream")[0] for role in ("ingress", "sink")]
+    with eagerpipe.Tap(client, "stream") as tap:
+        tap.send_chunk(build_capture(["before"]))
+        results = eagerpipe.read_results(client, "stream", follow=True)
+        assert next(results).sequence == 0
+        cluster.kill(*(node["name"] for node in cluster.get_nodes("controller")))
+        for name in primaries:
+            cluster.kill(name) if signal_number == signal.SIGKILL else cluster.send_signal(name, signal_number)
+        tap.send_chunk(build_record("after"), is_last=True)
+    assert next(results).sequence == 1
+    results.close()
+    assert read_delivery(cluster).counts == {"before": 1, "after": 1}
+
+
 @pytest.mark.parametrize("has_leader", [True, False])
 def test_unchanged_map_is_not_sent_again(cluster, monkeypatch, has_leader):
     cluster.wait_until_healthy()

@@ -6,11 +6,12 @@ import ssl
 import time
 import tomllib
 import zlib
-from collections.abc import Callable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from contextlib import closing
-from dataclasses import dataclass
-from functools import cache, partial
+from contextlib import closing, suppress
+from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -22,6 +23,9 @@ from .transport import POLL_INTERVAL_S, SILENCE_TIMEOUT_S, Address, Link, Servic
 T = TypeVar("T")
 
 _FOLLOW_MAP, _MAP_FRAGMENT = 1, 2
+_WATCH_PRIMARIES = 1
+_MAX_HINT_COUNT = 4096
+_TERMS_PER_EPOCH = 1024
 _MAP_FORMAT_VERSION = 1
 _ACTIVE, _LOST = 0, 2
 # A paused node or a dead port never answers. These bound the time for which it delays other attempts.
@@ -33,7 +37,6 @@ MAP_POLL_INTERVAL_S = 2.0
 _MAX_DELAY_EXTENSION_S = 2.0
 # Each map that times out doubles the next one's timeout, up to this, because abandoned maps stay in a link's queue.
 _MAX_MAP_TIMEOUT_S = 24.0
-_HOLDER_BYTES = 13
 
 # In an instance, it would keep a Cluster from being pickled.
 _map_lock = create_fork_lock()
@@ -46,6 +49,9 @@ class Partition:
     """The primary's addresses; empty if there is none."""
     primary_indexes: tuple[int, ...]
     """Those of its node and its shard; empty if there is none."""
+    term: int
+    """The epoch, or the later term in which the holders have elected the primary."""
+    holder_indexes: tuple[tuple[int, ...], ...]
 
 
 @dataclass(frozen=True)
@@ -58,8 +64,11 @@ class ClusterMap:
     def get_partition(self, tenant: str, stream_name: str) -> int:
         return compute_crc32c(f"{tenant}\0{stream_name}".encode()) % len(self.ingress_partitions)
 
+    def get_partitions(self, service: Service) -> list[Partition]:
+        return self.ingress_partitions if service == Service.TAP else self.sink_partitions
+
     def get_primary(self, service: Service, index: int) -> tuple[Address, ...]:
-        partition = (self.ingress_partitions if service == Service.TAP else self.sink_partitions)[index]
+        partition = self.get_partitions(service)[index]
         if partition.is_lost:
             raise Error(f"every copy of partition {index} is lost")
         if not partition.primary:
@@ -81,6 +90,7 @@ class Cluster:
         self.tenant = tenant_credential.split(".")[2] if tenant_credential else "default"
         self._map = ClusterMap(0, [], [], [])
         self._map_requests: dict[tuple[int, str], Future[ClusterMap]] = {}
+        self._searches: dict[tuple[int, Service, tuple[int, ...]], Future[None]] = {}
         self._next_map_time = self._poll_time = self._delay_extension_s = 0.0
         self._map_timeout_s = SILENCE_TIMEOUT_S
         # Those of the primary that has last been silent or busy. It is the last source of a map.
@@ -93,7 +103,7 @@ class Cluster:
 
     def __getstate__(self) -> dict[str, object]:
         """A request has a lock, and belongs to this process."""
-        return self.__dict__ | {"_map_requests": {}}
+        return self.__dict__ | {"_map_requests": {}, "_searches": {}}
 
     def connect(self, addresses: tuple[Address, ...], service: Service, credential_kind: str) -> Link:
         if not (credential := self._credentials.get(credential_kind) or self._credentials.get("admin")):
@@ -108,7 +118,7 @@ class Cluster:
         return link
 
     def connect_to_primary(self, cluster_map: ClusterMap, service: Service, partition: int) -> Link:
-        """This and the link raise ConnectionError before their timeouts if a newer map replaces a silent primary."""
+        """This and the link raise ConnectionError before their timeouts if a silent primary is replaced."""
         credential_kind = service.name.lower()
         addresses = cluster_map.get_primary(service, partition)
         map_request: Future[ClusterMap] | None = None
@@ -120,10 +130,11 @@ class Cluster:
             if map_request and map_request.done():
                 map_request = None
                 next_request_time = time.monotonic() + _PRIMARY_CHECK_INTERVAL_S + self._delay_extension_s
-            if self._map.version > cluster_map.version and self._map.get_primary(service, partition) != addresses:
+            if self._map.get_primary(service, partition) != addresses:
                 raise ConnectionError(f"partition {partition} has a new primary")
             if not map_request and time.monotonic() >= next_request_time:
                 map_request = self._start_map_request(credential_kind)
+                self.search_primaries(service, [partition])
 
         attempt = run_in_thread(partial(self.connect, addresses, service, credential_kind))
         try:
@@ -137,6 +148,43 @@ class Cluster:
         link = attempt.result()
         link.handle_silence = check_primary
         return link
+
+    def search_primaries(self, service: Service, partitions: Iterable[int]) -> None:
+        """Asks the partitions' other holders in the background, and enters an elected primary into the known map."""
+        requests = defaultdict(list)
+        for index in partitions:
+            partition = self._map.get_partitions(service)[index]
+            for holder in partition.holder_indexes:
+                if partition.primary and holder != partition.primary_indexes:
+                    requests[holder].append(index)
+        with _map_lock:
+            for holder, indexes in requests.items():
+                key = (os.getpid(), service, holder)
+                if (search := self._searches.get(key)) is None or search.done():
+                    self._searches[key] = run_in_thread(partial(self._ask_holder, service, holder, indexes))
+
+    def _ask_holder(self, service: Service, holder: tuple[int, ...], partitions: list[int]) -> None:
+        addresses = self._map.node_shards[holder[0]][holder[1]]
+        start_time = time.monotonic()
+        with suppress(OSError), closing(self.connect(addresses, Service.LOCATOR, service.name.lower())) as link:
+            for start in range(0, len(partitions), _MAX_HINT_COUNT):
+                part = partitions[start : start + _MAX_HINT_COUNT]
+                link.send_message(_WATCH_PRIMARIES, pack(f"I{len(part)}H", len(part), *part))
+                reader = Reader(link.wait_for_message(SILENCE_TIMEOUT_S).body)
+                self._apply_hints(service, reader.read_list(partial(reader.read_numbers, "HIHH")))
+        # Like maps, searches take at most half of the link's time.
+        time.sleep(time.monotonic() - start_time)
+
+    def _apply_hints(self, service: Service, hints: list[tuple[int, ...]]) -> None:
+        with _map_lock:
+            partitions, nodes = self._map.get_partitions(service), self._map.node_shards
+            for index, term, node, shard in hints:
+                known = partitions[index]
+                is_later_term = known.term < term < (known.term // _TERMS_PER_EPOCH + 1) * _TERMS_PER_EPOCH
+                if known.primary and is_later_term and shard < len(nodes[node]):
+                    partitions[index] = replace(
+                        known, primary=nodes[node][shard], primary_indexes=(node, shard), term=term
+                    )
 
     def get_known_map(self) -> ClusterMap:
         return self._map
@@ -296,19 +344,19 @@ def _apply_update(known_map: ClusterMap, update: bytes) -> ClusterMap:
 
     nodes = read_delta(known_map.node_shards, read_node_shards)
 
-    @cache
-    def create_partition(is_lost: bool, indexes: tuple[int, ...]) -> Partition:
-        return Partition(is_lost, nodes[indexes[0]][indexes[1]] if indexes else (), indexes)
+    def read_partition() -> Partition:
+        epoch, state = reader.read_numbers("IB")
+        holders = tuple(reader.read_list(lambda: reader.read_numbers("HHQB")[:2]))
+        return Partition(state == _LOST, (), holders[0] if state == _ACTIVE else (), epoch, holders)
 
-    def read_primary() -> tuple[bool, tuple[int, ...]]:
-        _, state, holder_count = reader.read_numbers("IBI")
-        holders = Reader(reader.read_raw(holder_count * _HOLDER_BYTES))
-        return state == _LOST, holders.read_numbers("HH") if state == _ACTIVE else ()
+    def resolve_primary(partition: Partition) -> Partition:
+        """The addresses of an unchanged primary may have changed."""
+        indexes = partition.primary_indexes
+        addresses = nodes[indexes[0]][indexes[1]] if indexes else ()
+        return partition if addresses == partition.primary else replace(partition, primary=addresses)
 
     def read_partitions(known_partitions: list[Partition]) -> list[Partition]:
-        # The addresses of an unchanged primary may have changed.
-        known_primaries = [(partition.is_lost, partition.primary_indexes) for partition in known_partitions]
-        return [create_partition(*primary) for primary in read_delta(known_primaries, read_primary)]
+        return [resolve_primary(partition) for partition in read_delta(known_partitions, read_partition)]
 
     ingress_partitions = read_partitions(known_map.ingress_partitions)
     return ClusterMap(version, ingress_partitions, read_partitions(known_map.sink_partitions), nodes)

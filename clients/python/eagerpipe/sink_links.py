@@ -33,6 +33,8 @@ class SinkLinks:
         self._connections: dict[tuple[Address, ...], Future[Link]] = {}
         self._readers: dict[int, Link] = {}
         self._delivering_links: set[Link] = set()
+        # Those whose primary has failed or refused them since they were last served.
+        self._failed_partitions: set[int] = set()
         self._map_request: Future[ClusterMap] | None = None
         self._next_map_time = time.monotonic() + draw_retry_delay_s()
         # This clock stands while the application has control.
@@ -50,6 +52,7 @@ class SinkLinks:
 
     def mark_served(self, partition: int) -> None:
         self._failure_times.pop(partition, None)
+        self._failed_partitions.discard(partition)
 
     def mark_delivering(self, link: Link) -> None:
         self._delivering_links.add(link)
@@ -57,6 +60,7 @@ class SinkLinks:
     def release_partition(self, link: Link, partition: int) -> None:
         if self._readers.get(partition) is link:
             del self._readers[partition]
+            self._failed_partitions.add(partition)
             self._failure_times.setdefault(partition, self._waiting_time_s)
 
     def poll_message(self) -> tuple[Link, Message] | None:
@@ -88,6 +92,7 @@ class SinkLinks:
     def _continue_reconnecting(self) -> None:
         if not self._map_request and time.monotonic() > self._next_map_time:
             self._map_request = run_in_thread(self._fetch_map)
+            self._cluster.search_primaries(Service.CONSUMER, self._failed_partitions - self._readers.keys())
         connected = [addresses for addresses, connection in self._connections.items() if connection.done()]
         for addresses in connected:
             try:
@@ -96,6 +101,8 @@ class SinkLinks:
                 self._request_partitions(may_connect=False)
             except OSError as error:
                 self._last_error = error
+                primaries = self._map.sink_partitions
+                self._failed_partitions.update(i for i in self.partitions if primaries[i].primary == addresses)
         if (request := self._map_request) and request.done():
             self._map_request, self._next_map_time = None, time.monotonic() + draw_retry_delay_s()
             try:

@@ -216,6 +216,7 @@ class Tap:
         partition = cluster_map.get_partition(self._cluster.tenant, self._name)
         if cluster_map.get_primary(Service.TAP, partition) != self._primary:
             raise ConnectionError(f"partition {partition} has a new primary")
+        self._cluster.search_primaries(Service.TAP, [partition])
 
     def _handle_fork(self) -> None:
         """The child has none of the threads that may hold the lock, and must leave the socket to the parent."""
@@ -241,6 +242,7 @@ class Tap:
         partition = cluster_map.get_partition(self._cluster.tenant, self._name)
         # A request takes several round trips, which a failover saves if the known map already has the new primary.
         if self._primary and cluster_map.ingress_partitions[partition].primary in ((), self._primary):
+            self._cluster.search_primaries(Service.TAP, [partition])
             cluster_map = self._cluster.fetch_map("tap")
         self._primary = cluster_map.ingress_partitions[partition].primary
         self._link = self._cluster.connect_to_primary(cluster_map, Service.TAP, partition)

@@ -53,6 +53,7 @@ class Service(IntEnum):
     MAP = 1
     TAP = 2
     CONSUMER = 3
+    LOCATOR = 9
 
 
 class FrameKind(IntEnum):
