@@ -10,6 +10,7 @@ identifier by which other notes cite it.
 
 - [Where the time goes](where-the-time-goes.md)
 - [Capacity](capacity.md)
+- [One stream in lanes](lanes.md)
 - [Scale](scale.md)
 - [Figures of scale before 0.2.0](scale-before-0.2.0.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)

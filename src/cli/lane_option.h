@@ -5,12 +5,13 @@
 #include <fmt/core.h>
 
 #include "lanes/lane_splitter.h"
+#include "protocol/lane_messages.h"
 
 namespace eagerpipe {
 
 inline void add_lane_option(CLI::App& command, uint16_t& lane_count) {
   command.add_option("--lanes", lane_count, "Reassemble and decode a stream in this many parallel lanes")
-      ->check(CLI::Range(uint16_t{1}, kMaxLaneCount))
+      ->check(CLI::Range(uint16_t{1}, LaneInfo::kMaxCount))
       ->capture_default_str();
 }
 

@@ -8,6 +8,7 @@
 #include "capture/input_reader.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/lane_option.h"
 #include "cli/stop_flag.h"
 #include "config/config_reader.h"
 #include "tap/send_job.h"
@@ -125,6 +126,7 @@ void reuse_chunk_memory() {
 }
 
 void run_send(const SendOptions& options) {
+  check_round_bytes(options.settings.lane_count, options.settings.chunk_bytes);
   reuse_chunk_memory();
   const ClientConfig config = load_client_config(options.cluster);
   std::vector<SendInput> inputs = open_inputs(options);
@@ -180,6 +182,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       ->transform(CLI::AsSizeValue(true))
       ->check(CLI::Range(1U, kMaxChunkBytes))
       ->capture_default_str();
+  add_lane_option(*command, options->settings.lane_count);
   command->add_option("--rate-mbit-s", options->rate_mbit_s, "Maximum rate of each stream; 0 is unlimited")
       ->check(CLI::Range(0.0, 1e6));
   command->add_option("--timeout-s", options->timeout_s, "Give up after this long without progress; 0 never does")

@@ -132,6 +132,8 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   void set_query() { request_.is_query = true; }
   /// Before the stream opens; see OpenStream::is_stored_input.
   void set_stored_input(bool is_stored) { request_.is_stored_input = is_stored; }
+  /// Before the stream opens; see OpenStream::lanes.
+  void set_lanes(const LaneInfo& lanes) { request_.lanes = lanes; }
   /// In a forked process: its next OpenStream supersedes those that the parent's copy has sent since.
   void skip_sessions() { request_.session += 1U << 20; }
   /// Says that the handler has a new chunk, or more bytes of the started one.

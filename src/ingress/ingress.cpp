@@ -252,11 +252,11 @@ void Ingress::list_generations(const StreamLog& latest, StreamOpened& reply) con
     const IngressStream& stream = *position->second;
     const uint32_t generation = std::get<2>(position->first);
     const StreamLog& log = stream.get_log();
-    GenerationState state{generation, log.get_accepted_position(), stream.has_lost_data()};
+    GenerationState state{generation, log.get_tap_position(log.get_accepted_position()), stream.has_lost_data()};
     if (log.get_record().is_aborted && stream.is_abort_pending()) {
       reply.pending_aborts.push_back(state);
       // A tap that ignores `pending_aborts` must skip nothing that the abort can discard.
-      state.position = stream.get_result_position();
+      state.position = log.get_tap_position(stream.get_result_position());
       state.position.is_closed = true;
     }
     states[generation] = {state, log.get_record().input_mapping};
@@ -309,9 +309,13 @@ IngressStream* Ingress::find_loaded_stream(const std::string& tenant, const std:
   return std::get<0>(key) == tenant && std::get<1>(key) == name ? stream.get() : nullptr;
 }
 
-IngressStream* Ingress::create_stream(PartitionId partition, const StreamRecord& record) {
+IngressStream* Ingress::create_stream(PartitionId partition, StreamRecord record) {
   auto stream = std::make_unique<IngressStream>(*this, partition, context_.loop.generate_random() & ~kEntryKindMask);
   StreamLog& log = stream->get_log();
+  if (record.lanes.is_merged()) {
+    record.lanes = {record.lanes.count,     LaneInfo::kMergedIndex, record.info.name,
+                    record.info.generation, log.get_id(),           record.creation_epoch};
+  }
   if (!log.append_record(record)) {
     return nullptr;
   }
@@ -333,6 +337,7 @@ IngressStream& Ingress::add_stream(std::unique_ptr<IngressStream> stream) {
   std::shared_ptr<TenantUsage>& usage = tenant_usages_[info.tenant];
   usage = usage == nullptr ? std::make_shared<TenantUsage>() : usage;
   stream->set_tenant_usage(usage);
+  stream->start_merge();
   streams_by_id_[log.get_id()] = stream.get();
   partition_streams.push_back(stream.get());
   return *(streams_[std::move(name)] = std::move(stream));

@@ -13,6 +13,7 @@
 #include "ingress/admission.h"
 #include "ingress/ingress_role.h"
 #include "ingress/ingress_stream.h"
+#include "ingress/lane_acceptor.h"
 #include "ingress/log_admission.h"
 #include "ingress/tap_session.h"
 #include "ingress/tombstone_table.h"
@@ -78,6 +79,11 @@ class Ingress final : public Role, LogHandler {
     return usage == tenant_usages_.end() ? 0
                                          : usage->second->backlog_bytes + usage->second.use_count() * kEntryChargeBytes;
   }
+  /// Null unless the stream is loaded.
+  IngressStream* find_stream(uint64_t stream_id) const {
+    const auto stream = streams_by_id_.find(stream_id);
+    return stream == streams_by_id_.end() ? nullptr : stream->second;
+  }
   /// Null if the name has no stream here. A finished stream is restored from its tombstone, until it is packed again.
   IngressStream* find_latest_stream(const std::string& tenant, const std::string& name);
   /// Adds the generations of a name that this shard remembers to `reply`, oldest first and ending with `latest`.
@@ -87,7 +93,7 @@ class Ingress final : public Role, LogHandler {
   uint64_t get_unused_generation(const std::string& tenant, const std::string& name) const;
   bool has_tombstone_space(const std::string& tenant) const;
   /// Null if the log has no space.
-  IngressStream* create_stream(PartitionId partition, const StreamRecord& record);
+  IngressStream* create_stream(PartitionId partition, StreamRecord record);
 
   void retry_when_acquired(TapSession& session) { opening_sessions_.push(session); }
   void retry_when_proved(TapSession& session, PartitionId partition) { leaderships_[partition].sessions.push(session); }
@@ -204,6 +210,7 @@ class Ingress final : public Role, LogHandler {
   TombstoneTable tombstones_;
   AcceptedLinks tap_links_;
   AcceptedLinks feedback_links_;
+  LaneAcceptor lane_acceptor_{*this};
 
   WaitList<TapSession> opening_sessions_;
   std::vector<Leadership> leaderships_{is_primary_.size()};

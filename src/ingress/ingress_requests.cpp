@@ -13,7 +13,8 @@ constexpr Duration kStallReportTime = 3s;
 constexpr size_t kMaxListedStreamCount = 20;
 
 bool is_disconnected(const IngressStream& stream) {
-  return stream.get_tap() == nullptr && !stream.get_log().get_appended_position().is_closed;
+  const StreamLog& log = stream.get_log();
+  return stream.get_tap() == nullptr && !log.get_tap_position(log.get_appended_position()).is_closed;
 }
 
 nlohmann::json describe_identity(const StreamInfo& info) {
@@ -50,6 +51,7 @@ nlohmann::json describe_stream(const IngressStream& stream) {
   const StreamLog& log = stream.get_log();
   nlohmann::json entry = describe_position(log.get_record().info, log.get_partition(), log.get_accepted_position(),
                                            log.get_record().tap.dropped_packet_count);
+  entry["accepted_bytes"] = log.get_tap_position(log.get_accepted_position()).byte_count;
   if (!log.is_finished()) {
     entry["state"] = log.get_accepted_position().is_closed ? "closed" : "open";
     entry["result_count"] = stream.get_result_count();
@@ -166,7 +168,7 @@ nlohmann::json Ingress::describe_unloaded_generation(const nlohmann::json& argum
 
 nlohmann::json Ingress::close_stream(const nlohmann::json& arguments) {
   IngressStream* const stream = find_requested_stream(arguments);
-  if (stream == nullptr) {
+  if (stream == nullptr || stream->get_log().get_record().lanes.is_lane()) {
     return describe_unloaded_generation(arguments);
   }
   stream->close();

@@ -42,6 +42,7 @@ IngressRoute::IngressRoute(IngressStream& stream, ShardId first_hop, Link& link,
       controller_(stream.get_routes()),
       epoch_(open.epoch),
       first_hop_(first_hop),
+      stage_count_(open.hops.size()),
       output_(open_route_channel(stream.get_context(), link, open.stream_id, *this)),
       section_bytes_(stream.get_log().get_checkpoint().byte_count),
       next_sequence_(stream.get_log().get_checkpoint().position.next_sequence),
@@ -448,6 +449,8 @@ void IngressRoute::on_reply(MessageType type, ByteView body) {
     if (const uint32_t version = decode<StageLoaded>(body).pipeline_version; version >= loaded_version_) {
       loaded_stage_count_ = std::exchange(loaded_version_, version) == version ? loaded_stage_count_ + 1 : 1;
     }
+  } else if (type == LaneEnd::kType) {
+    stream_.handle_lane_end(decode<LaneEnd>(body));
   } else if (type == StageProgress::kType) {
     handle_stage_progress(decode<StageProgress>(body));
   } else {

@@ -38,7 +38,7 @@ class IngressRoute final : public WaitListHook<>,
 
   /// Whether the route's hops have created their stages of `pipeline`, so that a change to it waits for no factory.
   bool has_loaded_stages(const PipelineSpec& pipeline) const {
-    return loaded_version_ == pipeline.version && loaded_stage_count_ == pipeline.stages.size();
+    return loaded_version_ == pipeline.version && loaded_stage_count_ == stage_count_;
   }
 
   /// Takes the feedback channel after its RouteAttached.
@@ -111,6 +111,7 @@ class IngressRoute final : public WaitListHook<>,
   RouteController& controller_;
   StreamEpoch epoch_;
   ShardId first_hop_;
+  uint32_t stage_count_;
   std::unique_ptr<ChannelSender> output_;
   std::unique_ptr<ChannelReceiver> feedback_;
   std::unique_ptr<PendingRead> read_;

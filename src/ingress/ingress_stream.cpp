@@ -113,6 +113,9 @@ void IngressStream::handle_commit(const EntryView& entry) {
       route->send_sections();
     }
   }
+  if (merge_ != nullptr) {
+    merge_->schedule_work();
+  }
   if (tap_ != nullptr) {
     tap_->handle_commit();
   }
@@ -134,7 +137,10 @@ void IngressStream::run_maintenance() {
   if (log_.has_missing_chunks() && !is_unverified_ && !has_pending_chunk()) {
     abort();
   }
-  if (tap_ == nullptr && !is_closing_ && !log_.get_appended_position().is_closed) {
+  if (tap_ == nullptr && log_.get_record().lanes.is_lane()) {
+    // Only its route tells a lane that the merged stream ends.
+    routes_.request_route();
+  } else if (tap_ == nullptr && !is_closing_ && !log_.get_appended_position().is_closed) {
     check_abandonment();
   }
   if (is_closing_) {
@@ -164,12 +170,14 @@ void IngressStream::check_abandonment() {
 }
 
 void IngressStream::close() {
-  is_closing_ = true;
-  append_last_chunk();
+  if (!log_.get_record().lanes.is_lane()) {
+    is_closing_ = true;
+    append_last_chunk();
+  }
 }
 
 void IngressStream::append_last_chunk() {
-  const StreamPosition position = log_.get_appended_position();
+  const StreamPosition position = log_.get_tap_position(log_.get_appended_position());
   if (position.is_closed || has_lost_data()) {
     return;
   }
@@ -181,7 +189,8 @@ void IngressStream::append_last_chunk() {
   }
   // The tap must not take the acknowledgment of this chunk for one of its own.
   StreamRecord record = log_.get_record();
-  if ((std::exchange(record.tap_id, 0) == 0 || log_.append_record(record)) && !is_unverified_ &&
+  // The last chunk of a merged stream is the merge of its lanes' last ones.
+  if ((std::exchange(record.tap_id, 0) == 0 || append_tap_record(record)) && !is_unverified_ && merge_ == nullptr &&
       ingress_.get_log().is_writable(log_.get_partition())) {
     begin_chunk({{.sequence = position.next_sequence, .offset = position.byte_count, .is_last = true},
                  position.stream_checksum});
@@ -197,6 +206,7 @@ void IngressStream::abort() {
   if (tap_ != nullptr) {
     tap_->refuse(StreamRefused::Cause::kDataLost, std::string(kAbortedReason));
   }
+  abandon_chunk();
   log_.update_record([](StreamRecord& record) {
     record.tap_id = 0;
     record.is_aborted = true;
@@ -255,14 +265,18 @@ void IngressStream::set_tap(TapSession* tap) {
     tap_->refuse(StreamRefused::Cause::kSuperseded, "a newer connection has opened the stream");
   }
   abandon_chunk();
+  if (tap != nullptr && merge_ != nullptr) {
+    merge_->drop_rounds();
+  }
   tap_ = tap;
   disconnected_clock_.reset();
   is_closing_ = is_closing_ && tap == nullptr;
 }
 
 bool IngressStream::begin_chunk(const ChunkHeader& header, const Slice& payload) {
-  // The end of a stream frees its space, so it must not need any (I14).
-  const bool is_end = header.chunk.is_last && header.chunk.byte_count == 0;
+  // The end of a stream frees its space, so it must not need any (I14). A merged chunk frees those of the lanes.
+  const bool is_end =
+      (header.chunk.is_last && header.chunk.byte_count == 0) || (merge_ != nullptr && !has_pending_chunk());
   const SpaceClass space =
       is_end ? SpaceClass::kRelease : ingress_.get_log_admission().get_space_class(*this, header.chunk.byte_count);
   const bool is_whole = payload.size() == header.chunk.byte_count;
@@ -339,6 +353,9 @@ void IngressStream::set_result_count(uint64_t result_count) {
   tap_wait_time_ = TimePoint::max();
   ingress_.get_admission().count_delivered_bytes(backlog_bytes - get_backlog_bytes());
   update_tenant_usage();
+  if (merge_ != nullptr) {
+    merge_->schedule_work();
+  }
 }
 
 void IngressStream::update_tenant_usage() {
@@ -432,6 +449,10 @@ TimePoint IngressStream::get_stall_start_time() const {
 }
 
 Duration IngressStream::get_reported_stall_time() const {
+  // Its chunks without a result are provisional, and may belong to rounds that the tap never completed.
+  if (tap_ == nullptr && log_.get_record().lanes.is_lane()) {
+    return {};
+  }
   return needs_sink_position() && routes_.is_failing() ? get_context().loop.get_time() - result_time_
                                                        : get_stall_time();
 }

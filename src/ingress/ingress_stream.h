@@ -8,6 +8,7 @@
 #include "base/rate_meter.h"
 #include "ingress/demand_estimator.h"
 #include "ingress/forward_cache.h"
+#include "ingress/lane_merge.h"
 #include "ingress/route_controller.h"
 #include "ingress/stream_checksum_verifier.h"
 #include "ingress/stream_log.h"
@@ -55,6 +56,10 @@ class IngressStream {
   TenantUsage& get_tenant_usage() { return *tenant_usage_; }
   void set_tenant_usage(std::shared_ptr<TenantUsage> usage) { tenant_usage_ = std::move(usage); }
 
+  /// Null unless the stream is the merge of lanes.
+  LaneMerge* get_merge() const { return merge_.get(); }
+  void start_merge() { merge_ = log_.get_record().lanes.is_merged() ? std::make_unique<LaneMerge>(*this) : nullptr; }
+
   /// Starts a stream that was loaded from the log or from its tombstone.
   void recover();
   /// These load the state that each event of a chunk needs; see base/prefetch.h.
@@ -76,6 +81,11 @@ class IngressStream {
   TapSession* get_tap() const { return tap_; }
   /// Replaces the current session, if any, and abandons its incomplete chunk.
   void set_tap(TapSession* tap);
+  /// Why a tap with `requested` cannot open the stream; empty if it can.
+  std::string_view check_lane_request(const LaneInfo& requested) const;
+  /// Appends a record that may have another tap. That starts a lane epoch of a merged stream, and a lane follows that
+  /// of `requested`. Returns false if the log cannot take the entry now, or if the lane has lost data.
+  bool append_tap_record(StreamRecord record, const LaneInfo& requested = {});
   /// Whether the tap `tap_id` must wait, because another is connected or is about to reconnect.
   bool check_in_use(uint64_t tap_id);
   /// The stream is aborted, or will be after its intact chunks.
@@ -103,6 +113,8 @@ class IngressStream {
   /// Returns false if the attached route cannot continue, because the stream is aborted.
   bool apply_sink_position(const RouteAttached& attached);
   void set_result_count(uint64_t result_count);
+  /// May destroy the route.
+  void handle_lane_end(const LaneEnd& end);
   /// Follows each change of the log or of the result count.
   void update_tenant_usage();
   /// Whether the stream's sink has no space for its tenant.
@@ -179,6 +191,7 @@ class IngressStream {
   uint64_t claimed_bytes_ = 0;
 
   RouteController routes_;
+  std::unique_ptr<LaneMerge> merge_;
 };
 
 /// By stream identifier.

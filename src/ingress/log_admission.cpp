@@ -128,6 +128,12 @@ std::string_view LogAdmission::check_chunk(IngressStream& stream, const ChunkInf
   if (chunk.is_last && chunk.byte_count == 0) {
     return {};
   }
+  // The other lanes' backlogs may wait for this chunk, so they must not keep it out (I14).
+  if (stream.get_log().get_record().lanes.is_lane() && !stream.has_pending_chunk() &&
+      !stream.get_routes().is_suspended() &&
+      !log_.get_usage(stream.get_log().get_partition()).exceeds_percent(100, chunk.byte_count)) {
+    return {};
+  }
   std::string_view reason = limits_backlog_ ? check_backlog(stream) : "";
   reason = reason.empty() ? check_route(stream) : reason;
   reason = reason.empty() ? check_blocked_bytes(stream) : reason;

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "ingress/ingress.h"
+#include "pipeline/capture_stage.h"
 #include "runtime/random_delay.h"
 
 namespace eagerpipe {
@@ -130,8 +131,10 @@ void RouteController::open_route() {
     return;
   }
   const PartitionId partition = log_.get_partition();
-  if (const PartitionState state = map.sink_partitions[partition].state; state != PartitionState::kActive) {
-    wait_for_route(fmt::format("sink partition {} {}", partition,
+  if (const PartitionState state = get_sink_partition().state; state != PartitionState::kActive) {
+    wait_for_route(fmt::format("{} {}",
+                               log_.get_record().lanes.is_lane() ? "the merged stream's partition"
+                                                                 : fmt::format("sink partition {}", partition),
                                state == PartitionState::kLost ? "has lost both copies" : "has no primary"));
     return;
   }
@@ -159,10 +162,14 @@ void RouteController::open_route() {
                  .analysis_revision = log_.get_record().analysis_revision,
                  .origins = log_.list_origins(),
                  .creation_epoch = log_.get_record().creation_epoch,
-                 .min_final_count = precedes_recovery ? appended.next_sequence + (appended.is_closed ? 0 : 1) : 0};
+                 .min_final_count = precedes_recovery ? appended.next_sequence + (appended.is_closed ? 0 : 1) : 0,
+                 .lanes = log_.get_record().lanes};
+  if (open.lanes.is_lane()) {
+    open.stream = {open.stream.tenant, open.lanes.stream_name, open.lanes.generation};
+  }
   if (const std::optional<NodeSelector::Choice> choice = choose_first_hop(open)) {
     move_request_ = {};
-    initial_sink_ = map.sink_partitions[partition].get_primary();
+    initial_sink_ = get_sink_partition().get_primary();
     route_ = std::make_unique<IngressRoute>(stream_, choice->shard, *choice->link, open);
     transition(kOpening);
   }
@@ -173,14 +180,14 @@ std::optional<NodeSelector::Choice> RouteController::choose_first_hop(RouteOpen&
   // An abort must end a stream whatever its stages do.
   if (log_.get_record().is_aborted || has_pruned_pipeline()) {
     open.hops.clear();
-    const ShardId sink = map.sink_partitions[open.partition].get_primary();
+    const ShardId sink = get_sink_partition().get_primary();
     if (Link* link = ingress_.request_sink_link(sink)) {
       return NodeSelector::Choice{sink, link};
     }
     wait_for_route("the sink is not reachable");
     return std::nullopt;
   }
-  open.hops.resize(map.pipelines.back().stages.size());
+  open.hops.resize(count_route_stages(map.pipelines.back(), open.lanes));
   const std::optional<NodeSelector::Choice> choice = ingress_.get_selector().choose_shard(open);
   if (choice) {
     open.hops.front() = choice->shard;
@@ -323,8 +330,16 @@ void RouteController::run_maintenance() {
   advance();
 }
 
+const PartitionInfo& RouteController::get_sink_partition() const {
+  const ClusterMap& map = ingress_.get_context().map.get();
+  const StreamRecord& record = log_.get_record();
+  return record.lanes.is_lane()
+             ? map.ingress_partitions[map.get_partition(record.info.tenant, record.lanes.stream_name)]
+             : map.sink_partitions[log_.get_partition()];
+}
+
 bool RouteController::has_sink_moved() const {
-  const ShardId primary = ingress_.get_context().map.get().sink_partitions[log_.get_partition()].get_primary();
+  const ShardId primary = get_sink_partition().get_primary();
   return primary != hops_.back() && primary != initial_sink_;
 }
 
@@ -378,17 +393,23 @@ void RouteController::advance() {
       (route_->get_begun_count() == log_.get_checkpoint().position.next_sequence && !route_->has_pending_barrier()) ||
       (is_suspended_ && route_->has_completed_barrier());
   if (is_attached(state_) && position.is_closed && stream_.get_result_count() == position.next_sequence) {
-    if (log_.append_tombstone(ingress_.get_tombstones().get_time_s(log_.get_partition()))) {
-      stream_.get_cache().clear();
-      stream_.update_tenant_usage();
-      ingress_.get_log_admission().release_reserve(log_.get_id());
-      hops_ = {};
-      problem_.clear();
-      transition(kFinished);
-    }
+    finish_stream();
   } else if (state_ == kMoving && is_move_complete) {
     finish_move();
   }
+}
+
+bool RouteController::finish_stream() {
+  if (!log_.append_tombstone(ingress_.get_tombstones().get_time_s(log_.get_partition()))) {
+    return false;
+  }
+  stream_.get_cache().clear();
+  stream_.update_tenant_usage();
+  ingress_.get_log_admission().release_reserve(log_.get_id());
+  hops_ = {};
+  problem_.clear();
+  transition(kFinished);
+  return true;
 }
 
 void RouteController::handle_complete_barrier() {

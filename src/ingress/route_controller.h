@@ -68,6 +68,9 @@ class RouteController {
   /// Ends a move that has reached its checkpoint, or a stream that has all its results.
   void advance();
 
+  /// Leaves only the stream's tombstone. Returns false if the log cannot take it now.
+  bool finish_stream();
+
   // For the route. None destroys it.
 
   void handle_progress(const RouteProgress& progress);
@@ -94,6 +97,8 @@ class RouteController {
   /// Returns false if it has replaced the route, because the stream cannot simply continue from its checkpoint.
   bool reconcile_with_sink(const RouteAttached& attached);
   void record_results(uint64_t result_count);
+  /// The partition at whose primary the route ends. For a lane, it is the merged stream's partition in ingress.
+  const PartitionInfo& get_sink_partition() const;
   bool has_sink_moved() const;
   /// Asks for another first hop if the stream's backlog does not shrink.
   void review_lag();

@@ -51,7 +51,7 @@ void RouteController::handle_reset(const RouteReset& reset) {
   add_suspect(reset.suspect);
   is_lazy_ = true;
   // After a planned swap the former sink primary is the backup, and the few moved streams need not yield.
-  const PartitionInfo& sink = ingress_.get_context().map.get().sink_partitions[log_.get_partition()];
+  const PartitionInfo& sink = get_sink_partition();
   if (reset.suspect.is_valid() || hops_.empty() || !sink.has_complete_backup() ||
       sink.holders[1].shard != hops_.back()) {
     stream_.begin_recovery();

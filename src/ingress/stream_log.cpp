@@ -35,6 +35,10 @@ void StreamLog::load_entry(const EntryView& entry) {
       auto chunk = decode<StoredChunk>(entry.metadata);
       chunk.index = entry.index;
       chunk.log_position = log_.get_written_bytes();
+      // A lane's chunk replaces those of an earlier epoch.
+      while (!chunks_.empty() && chunks_.back().header.chunk.sequence >= chunk.header.chunk.sequence) {
+        chunks_.pop_back();
+      }
       chunks_.push_back(chunk);
       break;
     }
@@ -53,6 +57,12 @@ void StreamLog::load_entry(const EntryView& entry) {
       } else if (const auto first = quarantines_.find(quarantine.chunk.sequence); first != quarantines_.end()) {
         first->second.bypass = quarantine.bypass;
       }
+      break;
+    }
+    case Kind::kMergePosition: {
+      auto position = decode<MergePosition>(entry.metadata);
+      position.index = entry.index;
+      merge_positions_.add_position(std::move(position));
       break;
     }
     case Kind::kTombstones:
@@ -75,6 +85,10 @@ bool StreamLog::finish_loading() {
     has_missing_chunks_ = true;
     chunks_ = {};
   }
+  while (!chunks_.empty() && chunks_.back().index < record_.rewind_index &&
+         chunks_.back().header.chunk.sequence >= record_.lanes.round_count) {
+    chunks_.pop_back();
+  }
   appended_ = checkpoint_.position;
   for (RingQueue<StoredChunk> loaded = std::exchange(chunks_, {}); !loaded.empty(); loaded.pop_front()) {
     const uint64_t sequence = loaded.front().header.chunk.sequence;
@@ -94,7 +108,7 @@ void StreamLog::handle_commit(const EntryView& entry) {
     pending_commit_index_ = 0;
     committed_pipeline_version_ = is_committed() ? get_pipeline_version() : committed_pipeline_version_;
   }
-  if (get_ingress_entry_kind(entry.key) == Kind::kChunk) {
+  if (get_ingress_entry_kind(entry.key) == Kind::kChunk && entry.index >= record_.rewind_index) {
     const StoredChunk* chunk = find_chunk(accepted_.next_sequence);
     EAGERPIPE_CHECK(chunk != nullptr && chunk->index == entry.index);
     context_.tracer->end_commit_wait(id_, accepted_.next_sequence);
@@ -179,8 +193,9 @@ bool StreamLog::append_record_entry(ByteView metadata, std::initializer_list<Kin
 bool StreamLog::append_record(const StreamRecord& record) {
   // The record of a finished stream repeats the tombstone's releases, because it replaces the tombstone.
   const Bytes metadata = encode(record);
-  if (record.finish_time_s == 0 ? !append_record_entry(metadata, {Kind::kRecord})
-                                : !append_record_entry(metadata, {Kind::kRecord, Kind::kChunk, Kind::kCheckpoint})) {
+  if (record.finish_time_s == 0
+          ? !append_record_entry(metadata, {Kind::kRecord})
+          : !append_record_entry(metadata, {Kind::kRecord, Kind::kChunk, Kind::kCheckpoint, Kind::kMergePosition})) {
     return false;
   }
   if (record_.info.name.empty()) {
@@ -252,17 +267,68 @@ bool StreamLog::truncate(uint64_t result_count, bool is_ended) {
 bool StreamLog::append_tombstone(int64_t finish_time_s) {
   StreamRecord tombstone = record_;
   tombstone.finish_time_s = std::max<int64_t>(finish_time_s, 1);
-  tombstone.final_position = accepted_;
+  tombstone.final_position = get_tap_position(accepted_);
+  // A lane that is discarded may be open.
+  tombstone.final_position.is_closed = true;
   tombstone.hops = {};
   if (!append_record(tombstone)) {
     return false;
   }
+  appended_.is_closed = accepted_.is_closed = true;
   checkpoint_ = {.position = accepted_};
   chunks_ = {};
+  merge_positions_ = {};
   return true;
 }
 
+bool StreamLog::rewind_lane(StreamRecord record) {
+  EAGERPIPE_CHECK(!is_receiving());
+  record.rewind_index = log_.get_next_index(partition_);
+  if (!append_record(record)) {
+    return false;
+  }
+  while (find_chunk(record.lanes.round_count) != nullptr) {
+    chunks_.pop_back();
+  }
+  appended_ = accepted_ = chunks_.empty() ? checkpoint_.position : chunks_.back().get_end_position();
+  return true;
+}
+
+bool StreamLog::append_merge_position(MergePosition position) {
+  const auto writer = log_.begin_release_entry(partition_);
+  if (writer == nullptr) {
+    return false;
+  }
+  const uint64_t key = get_key(Kind::kMergePosition);
+  position.index =
+      writer->finish({.key = key,
+                      .metadata = encode(position),
+                      .releases = {{key, merge_positions_.drop_positions(checkpoint_.position.next_sequence)}}});
+  merge_positions_.add_position(std::move(position));
+  return true;
+}
+
+StreamPosition StreamLog::convert_to_rounds(const StreamPosition& position) const {
+  if (is_finished()) {
+    return record_.final_position;
+  }
+  // An abort discards the rest of a round, and its own last chunk has none.
+  const bool is_truncated = record_.is_aborted && !awaits_truncation();
+  const MergePosition* const merged = merge_positions_.find_position(
+      is_truncated ? checkpoint_.position.next_sequence : position.next_sequence, record_.is_aborted);
+  if (merged == nullptr) {
+    return {.is_closed = position.is_closed};
+  }
+  StreamPosition end = StoredChunk{merged->round}.get_end_position();
+  end.is_closed |= position.is_closed;
+  return end;
+}
+
 bool StreamLog::release_all() {
+  // An entry has at most four releases.
+  if (!merge_positions_.is_empty() && !append_record_entry({}, {Kind::kMergePosition})) {
+    return false;
+  }
   return append_record_entry({}, {Kind::kRecord, Kind::kChunk, Kind::kCheckpoint, Kind::kQuarantine});
 }
 

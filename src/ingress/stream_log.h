@@ -8,6 +8,7 @@
 #include "base/containers.h"
 #include "base/ring_queue.h"
 #include "ingress/durable_clock.h"
+#include "ingress/merge_positions.h"
 #include "ingress/tap_record.h"
 #include "protocol/route_messages.h"
 #include "protocol/tap_messages.h"
@@ -18,7 +19,14 @@ namespace eagerpipe {
 
 /// The kinds of a stream's entries, in the low bits of their keys. Their metadata is stored data: a change needs a new
 /// kind.
-enum class IngressEntryKind : uint8_t { kRecord = 0, kChunk = 1, kCheckpoint = 2, kQuarantine = 3, kTombstones = 4 };
+enum class IngressEntryKind : uint8_t {
+  kRecord = 0,
+  kChunk = 1,
+  kCheckpoint = 2,
+  kQuarantine = 3,
+  kTombstones = 4,
+  kMergePosition = 5
+};
 
 inline uint64_t make_ingress_key(uint64_t id, IngressEntryKind kind) {
   return id | static_cast<uint64_t>(kind);
@@ -57,6 +65,9 @@ struct StreamRecord {
   StreamEpoch creation_epoch;
   InputMapping input_mapping;
   TapRecord tap;
+  LaneInfo lanes;
+  /// Of a lane: its chunk entries below this index are void from sequence `lanes.round_count` on.
+  EntryIndex rewind_index = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -69,6 +80,7 @@ struct StreamRecord {
     serialize_appended(archive, input_mapping);
     serialize_appended(archive, creation_epoch);
     serialize_appended(archive, tap);
+    serialize_appended(archive, lanes, rewind_index);
   }
 };
 
@@ -166,6 +178,11 @@ class StreamLog : public WaitListHook<> {
   const Checkpoint& get_checkpoint() const { return checkpoint_; }
   const StreamPosition& get_appended_position() const { return appended_; }
   const StreamPosition& get_accepted_position() const { return accepted_; }
+  /// Returns `position`, which is not before the checkpoint, as the tap counts: for a merged stream, in rounds.
+  StreamPosition get_tap_position(const StreamPosition& position) const {
+    return record_.lanes.is_merged() ? convert_to_rounds(position) : position;
+  }
+  const MergePositions& get_merge_positions() const { return merge_positions_; }
   const std::map<uint64_t, Quarantine>& get_quarantines() const { return quarantines_; }
   /// Whether the newest record, pipeline version and quarantine are committed. Nothing may act on them before.
   bool is_committed() const { return pending_commit_index_ == 0 && !is_linked(); }
@@ -203,6 +220,9 @@ class StreamLog : public WaitListHook<> {
   /// has the stream's end, an empty, quarantined last chunk follows.
   bool truncate(uint64_t result_count, bool is_ended);
   bool append_record(const StreamRecord& record);
+  /// Appends `record`, and discards the chunks from its `lanes.round_count` on. No chunk may be arriving.
+  bool rewind_lane(StreamRecord record);
+  bool append_merge_position(MergePosition position);
   /// Releases all but the record and the quarantined chunks.
   bool append_tombstone(int64_t finish_time_s);
   bool release_all();
@@ -235,6 +255,7 @@ class StreamLog : public WaitListHook<> {
   Release make_chunk_release(EntryIndex end_index) const;
   void start_chunk(std::unique_ptr<EntryWriter> writer, const ChunkHeader& header);
   void finish_chunk();
+  StreamPosition convert_to_rounds(const StreamPosition& position) const;
 
   const ShardContext& context_;
   ReplicatedLog& log_;
@@ -256,6 +277,7 @@ class StreamLog : public WaitListHook<> {
   bool has_missing_chunks_ = false;
   std::unique_ptr<EntryWriter> chunk_writer_;
   size_t missing_bytes_ = 0;
+  MergePositions merge_positions_;
 };
 
 }  // namespace eagerpipe

@@ -6,6 +6,7 @@
 
 #include "base/prefetch.h"
 #include "ingress/ingress.h"
+#include "pipeline/capture_stage.h"
 
 namespace eagerpipe {
 namespace {
@@ -118,6 +119,10 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
   if (request.checksum_kind > StreamChecksumKind::kOpaque) {
     return reject_invalid(fmt::format("checksum_kind {} is unknown", static_cast<int>(request.checksum_kind)));
   }
+  lane_count_ = request.lanes.count;
+  if (lane_count_ > 1 && count_lane_stages(ingress_.get_context().map.get().pipelines.back()) == 0) {
+    return reject_invalid(std::string(kLanePipelineRequirement));
+  }
   checksum_kind_ = request.checksum_kind;
   accepts_redirects_ = request.accepts_redirects;
   if (!permitted_tenant_.empty() && permitted_tenant_ != request.tenant) {
@@ -197,6 +202,10 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
   if (generation >= kLatestGeneration) {
     return reject_invalid("the stream name has no unused generation");
   }
+  if (request.lanes.is_lane() && request.lanes.round_count > 0) {
+    return reject(Cause::kDataLost, fmt::format("ingress partition {} no longer has lane {}; abort the stream",
+                                                partition, request.lanes.index));
+  }
   if (!ingress_.has_tombstone_space(request.tenant)) {
     return request.is_stored_input ? reject_invalid(std::string(kTombstonesReason)) : reply_busy(0, kTombstonesReason);
   }
@@ -218,7 +227,8 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
                                          .min_pipeline_version = context.map.get().pipelines.back().version,
                                          .creation_time_s = context.loop.get_wall_time_s(),
                                          .analysis_revision = kAnalysisRevision,
-                                         .creation_epoch = ingress_.create_stream_epoch(partition)});
+                                         .creation_epoch = ingress_.create_stream_epoch(partition),
+                                         .lanes = request.lanes});
   if (stream_ == nullptr) {
     return reply_busy(0, kLogFullReason);
   }
@@ -234,6 +244,9 @@ TapSession::Outcome TapSession::resume_stream(const OpenStream& request, Ingress
   if (stream.get_tap() != nullptr && stream.get_tap()->id_ > id_) {
     close();
     return Outcome::kDestroyed;
+  }
+  if (const std::string_view reason = stream.check_lane_request(request.lanes); !reason.empty()) {
+    return reject(Cause::kSuperseded, std::string(reason));
   }
   StreamRecord record = stream.get_log().get_record();
   if (stream.has_lost_data() && request.is_reconnect && (record.tap_id != request.tap_id || !record.is_aborted)) {
@@ -267,7 +280,7 @@ TapSession::Outcome TapSession::resume_stream(const OpenStream& request, Ingress
   record.session = request.session;
   record.disconnected_time = {};
   record.tap.reserved_ms = 0;
-  if (!stream.get_log().append_record(record)) {
+  if (!stream.append_tap_record(record, request.lanes)) {
     return reply_busy(0, kLogFullReason);
   }
   stream_ = &stream;
@@ -280,7 +293,7 @@ TapSession::Outcome TapSession::resume_stream(const OpenStream& request, Ingress
 
 void TapSession::handle_commit() {
   const StreamLog& log = stream_->get_log();
-  const StreamPosition& position = log.get_accepted_position();
+  const StreamPosition position = log.get_tap_position(log.get_accepted_position());
   if (!is_opened_ && log.is_committed()) {
     is_opened_ = true;
     reply_opened(log, false);
@@ -296,10 +309,11 @@ uint32_t TapSession::get_max_chunk_bytes() const {
 
 void TapSession::reply_opened(const StreamLog& log, bool is_in_use, bool is_reserved) {
   StreamOpened reply{.generation = log.get_record().info.generation,
-                     .position = log.get_accepted_position(),
+                     .position = log.get_tap_position(log.get_accepted_position()),
                      .is_in_use = is_in_use,
                      .max_chunk_bytes = get_max_chunk_bytes(),
-                     .is_reserved = is_reserved};
+                     .is_reserved = is_reserved,
+                     .lanes = log.get_record().lanes};
   if (is_exclusive_) {
     ingress_.list_generations(log, reply);
   }
@@ -318,6 +332,13 @@ TapSession::Outcome TapSession::add_small_chunk(Slice message, TimePoint arrival
 
 TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload) {
   const ChunkInfo& chunk = header.chunk;
+  if (const uint16_t count = stream_->get_log().get_record().lanes.count; count != lane_count_) {
+    return reject_invalid(
+        fmt::format("the stream's open generation has {} lanes, and the tap has {}", count, lane_count_));
+  }
+  if (stream_->get_merge() != nullptr) {
+    return add_round(header);
+  }
   ingress_.get_context().tracer->sample_chunk(stream_->get_log().get_id(), chunk, WaitQueue::kTap, arrival_time);
   stream_->abandon_chunk();
   const StreamPosition& position = stream_->get_log().get_appended_position();
@@ -382,11 +403,33 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   return Outcome::kHandled;
 }
 
+TapSession::Outcome TapSession::add_round(const ChunkHeader& header) {
+  LaneMerge& merge = *stream_->get_merge();
+  const ChunkInfo& chunk = header.chunk;
+  const std::optional<InputMapping> mapping = std::exchange(next_mapping_, std::nullopt);
+  if (is_discarding_ && chunk.sequence > merge.get_next_sequence()) {
+    return Outcome::kHandled;
+  }
+  if (const std::string reason = merge.find_busy_reason(); !reason.empty()) {
+    return reply_busy(chunk.sequence, reason);
+  }
+  if (chunk.sequence != merge.get_next_sequence() || chunk.byte_count > 0 || chunk.is_quarantined ||
+      !merge.add_round(header)) {
+    return reject_invalid(fmt::format("the header of round {}, which ends at offset {}, is not valid after {} rounds",
+                                      chunk.sequence, chunk.offset, merge.get_next_sequence()));
+  }
+  if (mapping && *mapping != stream_->get_log().get_record().input_mapping) {
+    stream_->get_log().update_record([&](StreamRecord& record) { record.input_mapping = *mapping; });
+  }
+  is_discarding_ = false;
+  return Outcome::kHandled;
+}
+
 TapSession::Outcome TapSession::append_data(const Slice& data, TimePoint arrival_time) {
   if (is_discarding_) {
     return Outcome::kHandled;
   }
-  if (data.size() > stream_->get_log().get_missing_bytes()) {
+  if (stream_->get_merge() != nullptr || data.size() > stream_->get_log().get_missing_bytes()) {
     return reject_invalid("the data exceeds the byte_count of its chunk header");
   }
   if (!ingress_.may_write(*this, stream_->get_log().get_partition())) {

@@ -53,6 +53,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   void reply_opened(const StreamLog& log, bool is_in_use, bool is_reserved = false);
   /// `payload` is all of the chunk's bytes, or empty if they follow.
   Outcome begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload = {});
+  /// Takes the header of a merged stream's round.
+  Outcome add_round(const ChunkHeader& header);
   Outcome add_small_chunk(Slice message, TimePoint arrival_time);
   /// Call it for each item of a chunk that arrives in parts.
   void measure_transfer(bool is_chunk_complete);
@@ -79,6 +81,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   bool is_opened_ = false;
   bool is_exclusive_ = false;
   bool accepts_redirects_ = false;
+  uint16_t lane_count_ = 1;
   /// A failure has delayed the tap, and every chunk since has queued behind another.
   bool has_stalled_ = false;
   StreamChecksumKind checksum_kind_ = StreamChecksumKind::kUnspecified;

@@ -11,7 +11,6 @@
 
 namespace eagerpipe {
 
-inline constexpr uint16_t kMaxLaneCount = 64;
 /// A lane's records can be larger than their capture records, and must fit into kMaxChunkBytes.
 inline constexpr uint32_t kMaxRoundBytes = 16U << 20;
 

@@ -6,7 +6,6 @@
 
 #include "base/object_bytes.h"
 #include "eagerpipe/analysis_records.h"
-#include "eagerpipe/serialization.h"
 
 namespace eagerpipe {
 namespace {
@@ -76,8 +75,13 @@ bool RecordMerger::read_head(size_t lane_index) {
                                 : index_offset ? *index_offset + sizeof(uint32_t)
                                                : sizeof(int64_t) * (has_time(header.type) ? 1 : 0);
   if (header.size < sizeof header + min_body_bytes || header.size > kMaxRecordBytes) {
-    throw FormatError(
-        fmt::format("lane {} has a record of {} bytes at offset {}", lane_index, header.size, lane.offset));
+    // Only a plugin can write such a record.
+    lane.start = lane.buffer.size();
+    lane.offset += bytes.size();
+    lane.has_ended = true;
+    add_error(fmt::format("lane {} has a malformed record of {} bytes, and loses the rest of its chunk", lane_index,
+                          header.size));
+    return true;
   }
   if (bytes.size() < header.size) {
     return lane.has_ended;

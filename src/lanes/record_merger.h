@@ -24,7 +24,7 @@ class RecordMerger {
   /// `round` is the tap's chunk. `offsets` has the bytes of each lane that are in earlier chunks of this round.
   RecordMerger(const ChunkInfo& round, const std::vector<uint64_t>& offsets);
 
-  /// Returns the index of a lane whose input it needs, or nothing if a chunk is complete. Throws FormatError.
+  /// Returns the index of a lane whose input it needs, or nothing if a chunk is complete.
   std::optional<size_t> merge_records();
   /// `bytes` continue the lane at get_input_bytes.
   void add_input(size_t lane_index, ByteView bytes);

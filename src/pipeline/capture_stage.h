@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "protocol/lane_messages.h"
 #include "protocol/pipeline_spec.h"
 
 namespace eagerpipe {
@@ -21,6 +22,11 @@ inline constexpr std::string_view kLanePipelineRequirement =
 inline size_t count_lane_stages(const PipelineSpec& pipeline) {
   const size_t count = std::ranges::find(pipeline.stages, "decode", &StageSpec::type) - pipeline.stages.begin() + 1;
   return find_capture_stage(pipeline) == 0 && count < pipeline.stages.size() ? count : 0;
+}
+
+/// The hops of a route before its sink, or for a lane before the merge.
+inline size_t count_route_stages(const PipelineSpec& pipeline, const LaneInfo& lanes) {
+  return lanes.is_lane() ? std::max<size_t>(count_lane_stages(pipeline), 1) : pipeline.stages.size();
 }
 
 }  // namespace eagerpipe

@@ -10,7 +10,6 @@
 #pragma once
 
 #include <array>
-#include <compare>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -19,21 +18,9 @@
 #include "base/traffic_share.h"
 #include "eagerpipe/serialization.h"
 #include "eagerpipe/stream.h"
+#include "protocol/lane_messages.h"
 
 namespace eagerpipe {
-
-/// Orders the routes of a stream (I10).
-struct StreamEpoch {
-  uint32_t partition_epoch = 0;
-  uint64_t counter = 0;
-
-  auto operator<=>(const StreamEpoch&) const = default;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(partition_epoch, counter);
-  }
-};
 
 /// Ingress draws stream identifiers at random. Their low bits are zero, so that log keys can add an entry kind.
 inline constexpr uint64_t kEntryKindMask = 7;
@@ -121,12 +108,19 @@ struct RouteOpen {
   /// If a recovery of ingress can have brought the stream back, it has at least this many results when it ends.
   /// Otherwise 0.
   uint64_t min_final_count = 0;
+  /// A lane's route has the merged stream as `stream`, and only the hops that run in lanes. These hops pass a merged
+  /// stream's chunks on unchanged.
+  LaneInfo lanes;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, stream_id, stream, epoch, ingress, pipeline_version, map_version, byte_rate, hops, suspects,
             isolated_stages, result_count, keeps_healthy_hops, analysis_revision, origins, creation_epoch,
-            min_final_count);
+            min_final_count, lanes);
+    if (lanes.is_lane()) {
+      stream.lane_index = lanes.index;
+      stream.lane_count = lanes.count;
+    }
   }
 };
 

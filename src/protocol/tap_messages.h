@@ -4,11 +4,11 @@
 
 #include <cstdint>
 #include <string>
-#include <type_traits>
 #include <vector>
 
 #include "eagerpipe/serialization.h"
 #include "eagerpipe/stream.h"
+#include "protocol/lane_messages.h"
 
 namespace eagerpipe {
 
@@ -50,6 +50,9 @@ struct OpenStream {
   bool is_stored_input = false;
   /// Optional. A shard that does not lead the partition, or stops leading it, replies with a PrimaryHint.
   bool accepts_redirects = false;
+  /// Optional. For a merged stream it has only the count, which a new generation takes. For a lane it is that stream's
+  /// StreamOpened::lanes, with the lane's index.
+  LaneInfo lanes;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -59,6 +62,7 @@ struct OpenStream {
     serialize_appended(archive, is_query);
     serialize_appended(archive, is_stored_input);
     serialize_appended(archive, accepts_redirects);
+    serialize_appended(archive, lanes);
   }
 };
 
@@ -163,17 +167,18 @@ struct StreamOpened {
   /// One for each of `generations`, with the default value if ingress has none.
   std::vector<InputMapping> input_mappings;
   /// The accepted positions of the listed generations whose abort waits for the sink. `generations` has only the end of
-  /// their known results, and the final position is between the two. An empty list is omitted.
+  /// their known results, and the final position is between the two.
   std::vector<GenerationState> pending_aborts;
+  /// Of `generation`.
+  LaneInfo lanes;
 
   template <class Archive>
   void serialize(Archive& archive) {
     bool accepts_small_chunks = true;
     archive(generation, position, is_in_use, generations, accepts_small_chunks, max_chunk_bytes, is_reserved,
             input_mappings);
-    if (std::is_same_v<Archive, ByteReader> || !pending_aborts.empty()) {
-      serialize_appended(archive, pending_aborts);
-    }
+    serialize_appended(archive, pending_aborts);
+    serialize_appended(archive, lanes);
   }
 };
 

@@ -6,7 +6,9 @@
 namespace eagerpipe {
 namespace {
 
+/// For each of up to kMaxWindowCount lanes. A round is accepted only after its lanes' stages.
 constexpr size_t kMaxBytes = 32U << 20;
+constexpr uint16_t kMaxWindowCount = 16;
 /// A stream reads ahead of its sending by this many chunks, or by one if its pending bytes exceed the threshold.
 constexpr uint64_t kMaxReadAheadCount = 64;
 constexpr size_t kReadAheadThresholdBytes = 256U << 10;
@@ -23,7 +25,7 @@ void ChunkQueue::reset(const StreamPosition& position) {
 
 bool ChunkQueue::needs_chunk() const {
   const uint64_t read_ahead_count = position_.next_sequence - unstarted_sequence_;
-  return byte_count_ < kMaxBytes &&
+  return byte_count_ < kMaxBytes * std::min(lane_count_, kMaxWindowCount) &&
          read_ahead_count < (byte_count_ < kReadAheadThresholdBytes ? kMaxReadAheadCount : 1);
 }
 
@@ -69,7 +71,7 @@ const ChunkQueue::Chunk* ChunkQueue::start_chunk(uint64_t sequence) {
     return nullptr;
   }
   unstarted_sequence_ = std::max(unstarted_sequence_, sequence + 1);
-  return &chunks_[sequence - chunks_.front().header.chunk.sequence];
+  return &get_chunk(sequence);
 }
 
 bool ChunkQueue::is_own_position(const StreamPosition& position) const {
@@ -84,8 +86,8 @@ std::optional<ChunkQueue::Chunk> ChunkQueue::pop_accepted_chunk(uint64_t next_se
   }
   Chunk chunk = std::move(chunks_.front());
   chunks_.pop_front();
-  byte_count_ -= chunk.bytes.size();
-  scheduler_.remove_buffered_bytes(chunk.bytes.size());
+  byte_count_ -= chunk.header.chunk.byte_count;
+  scheduler_.remove_buffered_bytes(chunk.header.chunk.byte_count);
   accepted_checksum_ = chunk.header.stream_checksum;
   return chunk;
 }

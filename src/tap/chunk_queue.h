@@ -13,13 +13,14 @@ class ChunkQueue {
  public:
   struct Chunk {
     ChunkHeader header;
+    /// Empty once a LaneSender has them.
     Bytes bytes;
     InputPosition end;
     /// Set if the chunk changes the generation's.
     std::optional<InputMapping> mapping;
   };
 
-  explicit ChunkQueue(ReadScheduler& scheduler) : scheduler_(scheduler) {}
+  ChunkQueue(ReadScheduler& scheduler, uint16_t lane_count) : scheduler_(scheduler), lane_count_(lane_count) {}
 
   /// Discards all chunks, and continues at the generation's accepted `position`.
   void reset(const StreamPosition& position);
@@ -36,6 +37,7 @@ class ChunkQueue {
   void add_dropped_packets(uint64_t count) { unsent_dropped_count_ += count; }
   bool has_unsent_drops() const { return unsent_dropped_count_ > 0; }
 
+  Chunk& get_chunk(uint64_t sequence) { return chunks_[sequence - chunks_.front().header.chunk.sequence]; }
   /// Null if the queue ends before `sequence`.
   const Chunk* start_chunk(uint64_t sequence);
   /// As TapStreamHandler::is_own_position.
@@ -47,6 +49,7 @@ class ChunkQueue {
   Chunk& append_chunk(InputChunk chunk);
 
   ReadScheduler& scheduler_;
+  uint16_t lane_count_;
   std::deque<Chunk> chunks_;
   size_t byte_count_ = 0;
   StreamPosition position_;

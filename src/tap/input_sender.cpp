@@ -14,6 +14,8 @@ constexpr Duration kNameInUseTimeout = 5s;
 /// The other tap may be this host's predecessor, whose failure ingress notices only after up to 30 s on a slow link.
 constexpr Duration kOwnNameInUseTimeout = 40s;
 constexpr Duration kStallTime = 3s;
+/// A splitter remembers only the fragments and timestamps of recent packets.
+constexpr uint64_t kSplitterHistoryBytes = 64U << 20;
 
 ExitCode get_exit_code(StreamRefused::Cause cause) {
   switch (cause) {
@@ -44,6 +46,7 @@ void InputSender::open_stream() {
   stream_.emplace(client_, options_.stream.tenant, options_.stream.name, static_cast<TapStreamHandler&>(*this));
   options_.only_compares || state_ == State::kAwaitingAborts ? stream_->set_query() : stream_->set_exclusive();
   stream_->set_stored_input(!options_.is_live);
+  stream_->set_lanes({.count = options_.lane_count});
 }
 
 void InputSender::request_turn() {
@@ -95,6 +98,8 @@ void InputSender::on_opened(const StreamOpened& opened) {
   rename_time_.reset();
   const bool is_created = std::exchange(is_opening_next_generation_, false) && opened.position.next_sequence == 0;
   generation_ = opened.generation;
+  lane_info_ = opened.lanes;
+  lanes_.reset();
   queue_.reset(opened.position);
   if (is_created) {
     state_ = State::kSending;
@@ -133,8 +138,9 @@ void InputSender::start_comparison(const StreamOpened& opened) {
   comparison_.emplace(options_, source_, opened, is_renaming_);
   tracker_.report_losses(opened, comparison_->get_verifier(), source_.get_released_position(), stream_->get_history());
   // A file is first read for sending if there is nothing to compare it with.
-  const bool is_new_name =
-      opened.generations.size() == 1 && opened.position.next_sequence == 0 && !options_.earlier_match.generation;
+  const bool is_new_name = opened.generations.size() == 1 && opened.position.next_sequence == 0 &&
+                           !options_.earlier_match.generation && opened.lanes.count == options_.lane_count &&
+                           !opened.position.is_closed;
   state_ = is_new_name && !is_renaming_ && !options_.is_live ? State::kSending : State::kComparing;
   request_turn();
 }
@@ -188,7 +194,9 @@ void InputSender::start_sending() {
   const StreamPosition& position = queue_.get_position();
   InputMapping& mapping = tracker_.hint.mapping;
   queue_.add_dropped_packets(comparison_->get_dropped_count());
-  const bool is_continued = match.generation == generation_ && !position.is_closed;
+  // A generation keeps its lane count.
+  const bool has_other_lanes = lane_info_.count != options_.lane_count;
+  const bool is_continued = match.generation == generation_ && !position.is_closed && !has_other_lanes;
   const InputMapping continued = is_continued ? comparison_->get_verifier().get_latest_mapping() : InputMapping{};
   mapping = continued.first_packet_end > 0 ? continued : mapping;
   mapping.start_offset = continued.start_offset;
@@ -201,7 +209,7 @@ void InputSender::start_sending() {
     resume_offset_ = options_.earlier_match.record_offset;
     resume_checksum_ = options_.earlier_match.record_checksum;
   }
-  needs_next_generation_ = !is_continued && position.next_sequence > 0;
+  needs_next_generation_ = !is_continued && (position.next_sequence > 0 || position.is_closed || has_other_lanes);
   source_.rewind();
   state_ = State::kSending;
   request_turn();
@@ -240,15 +248,42 @@ size_t InputSender::send_chunk() {
       Reporter::print_notice(options_.describe(
           fmt::format("the spool is damaged or incomplete; {} packets are dropped", chunk->dropped_packet_count)));
     }
+    uint64_t sequence = queue_.get_position().next_sequence;
     ChunkQueue::Chunk& queued = queue_.push_chunk(std::move(*chunk), source_.is_exhausted());
     tracker_.record_chunk(generation_, queue_.get_position().byte_count, stream_->get_history(), queued);
+    for (; options_.lane_count > 1 && sequence < queue_.get_position().next_sequence; ++sequence) {
+      ChunkQueue::Chunk& round = queue_.get_chunk(sequence);
+      require_lanes().send_round(round.header.chunk, std::move(round.bytes));
+    }
     stream_->wake();
   }
   request_turn();
   return byte_count;
 }
 
-bool InputSender::skip_accepted_bytes(InputChunk& chunk) const {
+LaneSender& InputSender::require_lanes() {
+  if (!lanes_) {
+    lanes_.emplace(scheduler_.get_loop(), options_.lane_loops, options_.stream.tenant, lane_info_,
+                   options_.max_bytes_per_s,
+                   LaneSender::Handlers{[this](const StreamRefused& refusal) { on_refused(refusal); },
+                                        [this](const Busy& busy) { on_busy(busy); }});
+  }
+  return *lanes_;
+}
+
+bool InputSender::skip_accepted_bytes(InputChunk& chunk) {
+  if (options_.lane_count > 1 && !needs_next_generation_ && queue_.get_position().byte_count > 0 &&
+      chunk.end.offset + kSplitterHistoryBytes >= resume_offset_) {
+    // The splitter of a continued generation needs its file headers, and learns the rest from the skipped bytes.
+    if (!lanes_) {
+      require_lanes().skip_input(chunk.preamble);
+    }
+    if (chunk.start.offset < resume_offset_) {
+      const ByteView skipped =
+          ByteView(chunk.bytes).first(std::min(chunk.bytes.size(), resume_offset_ - chunk.start.offset));
+      lanes_->skip_input({skipped.begin(), skipped.end()});
+    }
+  }
   if (chunk.start.offset >= resume_offset_) {
     return true;
   }
@@ -282,7 +317,8 @@ std::optional<TapChunk> InputSender::start_chunk(uint64_t sequence) {
   }
   unread_ = chunk->bytes;
   request_turn();
-  return TapChunk{chunk->header, options_.max_bytes_per_s, chunk->mapping ? &*chunk->mapping : nullptr};
+  return TapChunk{lanes_ ? make_round_header(chunk->header) : chunk->header, options_.max_bytes_per_s,
+                  chunk->mapping ? &*chunk->mapping : nullptr};
 }
 
 size_t InputSender::read_chunk(MutableByteView destination) {
@@ -296,7 +332,7 @@ size_t InputSender::read_chunk(MutableByteView destination) {
 void InputSender::on_accepted(uint64_t next_sequence) {
   record_activity();
   while (const std::optional<ChunkQueue::Chunk> chunk = queue_.pop_accepted_chunk(next_sequence)) {
-    scheduler_.counters.accepted_bytes += chunk->bytes.size();
+    scheduler_.counters.accepted_bytes += chunk->header.chunk.byte_count;
     if (options_.is_live && chunk->header.chunk.sequence + 1 == next_sequence) {
       tracker_.record_acceptance(generation_, stream_->get_history(), *chunk);
     }
@@ -322,6 +358,7 @@ void InputSender::on_refused(const StreamRefused& refusal) {
 void InputSender::end(SendOutcome outcome, const std::optional<Error>& failure) {
   state_ = State::kEnded;
   stream_.reset();
+  lanes_.reset();
   open_task_.cancel();
   queue_.reset({});
   options_.handle_end(outcome, failure);

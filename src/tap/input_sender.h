@@ -51,7 +51,9 @@ class InputSender final : private TapStreamHandler, private ReadScheduler::Reade
   void start_sending();
   /// Removes what is before resume_offset_. Returns false if nothing is left. Throws Error if those bytes are not the
   /// ones that were compared.
-  bool skip_accepted_bytes(InputChunk& chunk) const;
+  bool skip_accepted_bytes(InputChunk& chunk);
+  /// Opens the generation's lanes at the first call.
+  LaneSender& require_lanes();
   /// Follows each read of the source.
   void inspect_chunk(const InputChunk& chunk);
   void record_activity();
@@ -77,10 +79,13 @@ class InputSender final : private TapStreamHandler, private ReadScheduler::Reade
   bool needs_next_generation_ = false;
   bool is_opening_next_generation_ = false;
 
-  ChunkQueue queue_{scheduler_};
+  ChunkQueue queue_{scheduler_, options_.lane_count};
   /// The rest of the started chunk.
   ByteView unread_;
   std::optional<TapStream> stream_;
+  /// Of the opened generation. With several lanes, `stream_` gets only the chunks' headers.
+  LaneInfo lane_info_;
+  std::optional<LaneSender> lanes_;
   Task open_task_;
 };
 

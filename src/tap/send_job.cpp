@@ -121,7 +121,7 @@ void SendJob::set_session(std::unique_ptr<SendSession> session) {
 }
 
 void SendJob::run_session() {
-  set_session(std::make_unique<SendSession>(config_, has_live_input_ ? 0s : settings_.timeout));
+  set_session(std::make_unique<SendSession>(config_, has_live_input_ ? 0s : settings_.timeout, settings_.lane_count));
   ClusterConnection& connection = session_->connection;
   checked_counters_ = {};
   StallMonitor stall_monitor(connection, settings_.timeout);

@@ -21,11 +21,12 @@ std::string get_host_name() {
 
 }  // namespace
 
-SendSession::SendSession(const ClientConfig& config, Duration timeout)
+SendSession::SendSession(const ClientConfig& config, Duration timeout, uint16_t lane_count)
     : connection(config, CredentialKind::kTap, timeout),
       client(connection.get_loop(), connection.get_pool(), connection.get_transport(), connection.get_map(),
              {.has_transfer_window = true}),
-      scheduler(connection.get_loop()) {}
+      scheduler(connection.get_loop()),
+      lane_threads(config, connection, lane_count) {}
 
 SendStream::SendStream(const Context& context, SendInput input)
     : context_(context),
@@ -158,6 +159,7 @@ SenderOptions SendStream::create_options(const std::string& name, const PendingS
   const bool is_directory = spool != nullptr && spool->has_ledger();
   return {.stream = {context_.location.tenant, name},
           .max_bytes_per_s = context_.settings.max_bytes_per_s,
+          .lane_count = context_.settings.lane_count,
           .is_live = spool != nullptr,
           .is_directory = is_directory,
           .has_acceptance = spool != nullptr && spool->has_acceptance() && store_.load_alternate_name().empty(),
@@ -190,6 +192,7 @@ void SendStream::start_sender(SendSession& session, PendingSource* spool) {
   is_comparing_ = !alternate_name.empty() && !earlier_match_ && (!is_live || !spool->has_acceptance());
   sender_name_ = !alternate_name.empty() && uses_alternate_name != is_comparing_ ? alternate_name : input_.stream_name;
   SenderOptions options = create_options(sender_name_, spool);
+  options.lane_loops = session.lane_threads.get_loops();
   options.only_compares = is_comparing_;
   options.is_source_of_name = !is_comparing_;
   has_sent_input_ |= thread_ != nullptr && spool == &thread_->get_spool();

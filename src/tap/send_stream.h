@@ -8,6 +8,7 @@
 
 #include "capture/chunk_cutter.h"
 #include "client/cluster_connection.h"
+#include "lanes/lane_threads.h"
 #include "tap/dry_run.h"
 #include "tap/file_source.h"
 #include "tap/input_sender.h"
@@ -19,6 +20,7 @@ namespace eagerpipe {
 
 struct SendSettings {
   uint32_t chunk_bytes = kDefaultChunkBytes;
+  uint16_t lane_count = 1;
   Duration flush_interval = 1s;
   /// Per stream; 0 for no limit.
   double max_bytes_per_s = 0;
@@ -40,11 +42,12 @@ struct SendInput {
 
 /// A connection with one credential.
 struct SendSession {
-  SendSession(const ClientConfig& config, Duration timeout);
+  SendSession(const ClientConfig& config, Duration timeout, uint16_t lane_count);
 
   ClusterConnection connection;
   TapClient client;
   ReadScheduler scheduler;
+  LaneThreads lane_threads;
 };
 
 /// Sends what earlier processes left in the spools of one stream, and then its input. It outlasts sessions.

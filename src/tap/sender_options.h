@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "lanes/lane_sender.h"
 #include "tap/prefix_verifier.h"
 #include "tap/uncompared_inputs.h"
 
@@ -37,6 +38,9 @@ struct SenderOptions {
   StreamInfo stream;
   /// 0 for no limit.
   double max_bytes_per_s = 0;
+  uint16_t lane_count = 1;
+  /// Empty for one lane.
+  std::vector<LaneLoop*> lane_loops;
   /// The source is no regular file.
   bool is_live = false;
   /// The source is the spool of a directory.

@@ -109,10 +109,10 @@ size_t SectionRunner::handle_data(const Slice& data, ChannelReceiver& input, Tur
   size_t size = data.size();
   switch (section_) {
     case ChunkBegin::kType:
-      if (is_bypassed()) {
+      if (is_bypassed() && !precedes_merge_) {
         break;
       }
-      if (precedes_capture_stage_ && chunk_.chunk.is_quarantined) {
+      if (precedes_merge_ || (precedes_capture_stage_ && chunk_.chunk.is_quarantined)) {
         output.add_data(data);
         break;
       }

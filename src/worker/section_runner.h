@@ -12,6 +12,7 @@ class SectionRunner {
   /// The arguments are those of RouteProcessor.
   SectionRunner(StageHost& host, const RouteOpen& route, const PipelineSpec& pipeline, std::function<void()> on_result)
       : precedes_capture_stage_(host.get_stage_index() < find_capture_stage(pipeline)),
+        precedes_merge_(route.lanes.is_merged() && host.get_stage_index() < count_lane_stages(pipeline)),
         processor_(host, route, pipeline, std::move(on_result)) {}
 
   /// Consumes items until `input` is empty, `output` is full, `max_input_bytes` of data are read, a call continues in
@@ -47,7 +48,9 @@ class SectionRunner {
   size_t complete_call(uint64_t return_value, ChannelReceiver& input);
 
   /// Whether the current chunk passes without a call of this stage.
-  bool is_bypassed() const { return chunk_.bypass.includes_stage(processor_.get_call().stage_index); }
+  bool is_bypassed() const {
+    return precedes_merge_ || chunk_.bypass.includes_stage(processor_.get_call().stage_index);
+  }
   void pass_barrier(ChannelReceiver& input, TurnOutput& output);
   void begin_section(ChannelReceiver& input, TurnOutput& output);
   void end_section(ChannelReceiver& input, TurnOutput& output);
@@ -62,6 +65,8 @@ class SectionRunner {
   MessageType section_ = kDataType;
   bool has_begun_restore_ = false;
   bool precedes_capture_stage_;
+  /// The chunks are the merged records of lanes, which have passed this stage.
+  bool precedes_merge_;
   /// The section's last call has returned, so its end follows the deferred output.
   bool is_section_complete_ = false;
   ChunkBegin chunk_;

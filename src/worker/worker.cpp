@@ -63,12 +63,22 @@ void Worker::accept_route(std::unique_ptr<ChannelReceiver> channel) {
 }
 
 std::optional<NodeSelector::Choice> Worker::choose_next_hop(const RouteOpen& route) {
-  if (selector_) {
+  if (!is_last_hop(route)) {
     return selector_->choose_shard(route);
   }
-  const ShardId sink = sink_primaries_.get_primary(route.partition);
-  Link* link = sink_links_->request_link(sink);
-  return link == nullptr ? std::nullopt : std::optional(NodeSelector::Choice{sink, link});
+  if (route.lanes.is_lane() && !merge_links_) {
+    merge_links_.emplace(context_, Service::kRoute, [this] { connect_task_.schedule(); });
+    merge_links_->set_fault_handler([this](ShardId shard) { ingress_primaries_.search_successors(shard); });
+  }
+  const ShardId destination = get_destination(route);
+  Link* link = (route.lanes.is_lane() ? merge_links_ : sink_links_)->request_link(destination);
+  return link == nullptr ? std::nullopt : std::optional(NodeSelector::Choice{destination, link});
+}
+
+ShardId Worker::get_destination(const RouteOpen& route) {
+  return route.lanes.is_lane()
+             ? ingress_primaries_.get_primary(context_.map.get().get_partition(route.stream.tenant, route.stream.name))
+             : sink_primaries_.get_primary(route.partition);
 }
 
 void Worker::connect_routes() {
@@ -78,8 +88,8 @@ void Worker::connect_routes() {
 void Worker::follow_sink_primaries() {
   std::vector<WorkerRoute*> misdirected_routes;
   for (const auto& [id, route] : routes_) {
-    if (route->get_next_hop().is_valid() &&
-        route->get_next_hop() != sink_primaries_.get_primary(route->get_partition())) {
+    if (route->get_next_hop().is_valid() && is_last_hop(route->get_open_message()) &&
+        route->get_next_hop() != get_destination(route->get_open_message())) {
       misdirected_routes.push_back(route.get());
     }
   }

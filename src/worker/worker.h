@@ -30,8 +30,10 @@ class Worker final : public Role {
   uint32_t get_loaded_version() const { return loaded_version_; }
 
   std::optional<NodeSelector::Choice> choose_next_hop(const RouteOpen& route);
-  void follow_redirect(const PrimaryHint& hint) { sink_primaries_.follow_redirect(hint); }
-  bool is_last_stage() const { return !selector_; }
+  void follow_redirect(const RouteOpen& route, const PrimaryHint& hint) {
+    (route.lanes.is_lane() ? ingress_primaries_ : sink_primaries_).follow_redirect(hint);
+  }
+  bool is_last_hop(const RouteOpen& route) const { return get_stage_index() + 1 == route.hops.size(); }
   bool has_move_target(ShardId source, double byte_rate) {
     return !selector_ || selector_->has_move_target(source, byte_rate);
   }
@@ -53,6 +55,8 @@ class Worker final : public Role {
  private:
   void accept_route(std::unique_ptr<ChannelReceiver> channel);
   void connect_routes();
+  /// The primary of the route's sink partition, or for a lane that of the merged stream in ingress.
+  ShardId get_destination(const RouteOpen& route);
   /// Resets the routes that lead to a replaced sink primary, which may be silent.
   void follow_sink_primaries();
   void run_maintenance();
@@ -88,6 +92,10 @@ class Worker final : public Role {
   std::optional<LinkCache> sink_links_;
   PrimaryLocator sink_primaries_{context_.loop, context_.transport, context_.map, &ClusterMap::sink_partitions,
                                  [this] { follow_sink_primaries(); }};
+  /// For the routes of lanes that end after this stage.
+  std::optional<LinkCache> merge_links_;
+  PrimaryLocator ingress_primaries_{context_.loop, context_.transport, context_.map, &ClusterMap::ingress_partitions,
+                                    [this] { follow_sink_primaries(); }};
   LinkCache ingress_links_{context_, Service::kFeedback, [this] { connect_task_.schedule(); }};
   AcceptedLinks producer_links_;
   TurnScheduler scheduler_;

@@ -67,8 +67,8 @@ void WorkerRoute::read_route_open() {
   }
   const ClusterMap& map = worker_.get_context().map.get();
   auto open = decode<RouteOpen>(item->bytes.get_bytes());
-  if (item->type != RouteOpen::kType || open.hops.size() != map.pipelines.back().stages.size() ||
-      open.partition >= map.sink_partitions.size()) {
+  if (item->type != RouteOpen::kType || open.hops.size() != count_route_stages(map.pipelines.back(), open.lanes) ||
+      worker_.get_stage_index() >= open.hops.size() || open.partition >= map.sink_partitions.size()) {
     throw FormatError("a route must start with a valid RouteOpen");
   }
   input_->consume(item->bytes.size());
@@ -151,7 +151,7 @@ void WorkerRoute::report_progress() {
 
 std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input_bytes) {
   TrafficShare share = get_share();
-  share.is_paced_by_receiver = worker_.is_last_stage();
+  share.is_paced_by_receiver = worker_.is_last_hop(open_);
   output_->set_share(share);
   const size_t writable_bytes = output_->get_writable_bytes();
   if (writable_bytes == 0) {
@@ -284,7 +284,7 @@ void WorkerRoute::on_writable() {
 
 void WorkerRoute::on_reply(MessageType type, ByteView body) {
   if (type == PrimaryHint::kType) {
-    worker_.follow_redirect(decode<PrimaryHint>(body));
+    worker_.follow_redirect(open_, decode<PrimaryHint>(body));
     return reset_route({.message = "the sink partition has moved"});
   }
   if (type == MoveRequest::kType) {

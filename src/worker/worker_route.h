@@ -63,7 +63,7 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   size_t get_state_bytes() const { return state_bytes_; }
   /// Of the last chunk's bytes, or of the route's start.
   TimePoint get_chunk_time() const { return chunk_time_; }
-  PartitionId get_partition() const { return open_.partition; }
+  const RouteOpen& get_open_message() const { return open_; }
   ShardId get_next_hop() const { return next_hop_; }
   /// Bytes per second, in the size that the chunks had at ingress.
   double get_byte_rate(TimePoint time) const;

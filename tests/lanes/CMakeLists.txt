@@ -1,1 +1,2 @@
-eagerpipe_add_test(lanes eagerpipe_pipeline eagerpipe_traffic)
+set(EAGERPIPE_SEPARATE_TEST_CASES ON)
+eagerpipe_add_test(lanes eagerpipe_cluster_sim eagerpipe_pipeline eagerpipe_traffic)
