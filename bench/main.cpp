@@ -104,10 +104,16 @@ void add_scenario_options(CLI::App& command, Arguments& arguments) {
       ->type_name("FILE");
 }
 
+void add_output_options(CLI::App& command, OutputPaths& outputs) {
+  command.add_option("--report", outputs.report, "Write the JSON report")->type_name("FILE");
+  command.add_option("--waits", outputs.waits, "Write where each traced chunk waited, as JSON Lines")
+      ->type_name("FILE");
+}
+
 void add_run_command(CLI::App& app, Arguments& arguments) {
   CLI::App& command = *app.add_subcommand("run", "Run a scenario: exits 0 if it passes, 1 if not, 2 if invalid");
   add_scenario_options(command, arguments);
-  command.add_option("--report", arguments.outputs.report, "Write the JSON report")->type_name("FILE");
+  add_output_options(command, arguments.outputs);
   command.add_option("--results", arguments.run.host.results_path, "Write the consumer's JSON Lines")
       ->type_name("FILE");
   command.add_option("--history", arguments.outputs.history, "Write the history, for `check`")->type_name("FILE");
@@ -162,7 +168,7 @@ void add_host_command(CLI::App& app, Arguments& arguments) {
 void add_check_command(CLI::App& app, Arguments& arguments) {
   CLI::App& command = *app.add_subcommand("check", "Evaluate a recorded history again; exits like `run`");
   command.add_option("HISTORY", arguments.input_path, "A file from `run --history`")->required();
-  command.add_option("--report", arguments.outputs.report, "Write the JSON report")->type_name("FILE");
+  add_output_options(command, arguments.outputs);
   command.callback(
       [&] { arguments.exit_status = check_history(read_history(arguments.input_path), arguments.outputs); });
 }

@@ -12,6 +12,7 @@ identifier by which other notes cite it.
 - [Capacity](capacity.md)
 - [One stream in lanes](lanes.md)
 - [Scale](scale.md)
+- [The main job on 200 machines](full-size.md)
 - [Figures of scale before 0.2.0](scale-before-0.2.0.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
 - [The data path on busy CPUs](data-path-cost.md)

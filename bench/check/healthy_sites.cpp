@@ -12,14 +12,21 @@ constexpr double kMaxStealCores = 0.5;
 
 }  // namespace
 
+std::vector<bool> find_starved_sites(const RunAnalysis& run) {
+  std::vector<bool> is_starved(run.scenario.taps.site_count, true);
+  for (const SiteRecord& site : run.history.sites) {
+    is_starved.at(site.index) = site.steal_cores >= kMaxStealCores;
+  }
+  return is_starved;
+}
+
 Report describe_healthy_sites(const RunAnalysis& run) {
   if (run.history.sites.empty()) {
     return nullptr;
   }
-  std::vector<bool> is_starved(run.scenario.taps.site_count, true);
+  const std::vector<bool> is_starved = find_starved_sites(run);
   std::vector<Report> steal_cores(is_starved.size());
   for (const SiteRecord& site : run.history.sites) {
-    is_starved.at(site.index) = site.steal_cores >= kMaxStealCores;
     steal_cores.at(site.index) = to_json(site.steal_cores);
   }
   Report classes;

@@ -4,18 +4,30 @@
 #include <cmath>
 
 #include <fmt/core.h>
+#include <nlohmann/json.hpp>
 #include <xxhash.h>
 
 #include "base/error.h"
 #include "base/files.h"
+#include "routing/cluster_map.h"
 
 namespace eagerpipe::bench {
 namespace {
 
 /// The last character is the format's version.
-constexpr std::string_view kMagic = "eagerpipe history 5";
+constexpr std::string_view kMagic = "eagerpipe history 6";
 
 }  // namespace
+
+void NodeSample::add_shard_counters(std::string_view role, const nlohmann::json& shard) {
+  connection_count += shard.at("transport").at("connection_count").get<uint64_t>();
+  if (role == kIngressRole && shard.at("role").is_object()) {
+    stream_move_count += shard.at("role").at("move_count").get<uint64_t>();
+  }
+  if (const nlohmann::json& log = shard.at("log"); log.is_object()) {
+    takeover_count += log.at("takeover_count").get<uint64_t>();
+  }
+}
 
 const NodeSample* NodeRecord::find_status(double time_s) const {
   const NodeSample* nearest = nullptr;

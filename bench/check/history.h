@@ -115,14 +115,18 @@ struct NodeSample {
   uint64_t buffer_used_bytes = 0;
   uint64_t buffer_peak_bytes = 0;
   uint64_t stream_move_count = 0;
+  uint64_t takeover_count = 0;
   uint64_t connection_count = 0;
   /// Sent, then received bytes of port 0, then those of port 1, and so on.
   std::vector<uint64_t> port_bytes;
 
+  /// Adds the counters of `shard`, an element of `shards` in the status of a node of `role`.
+  void add_shard_counters(std::string_view role, const nlohmann::json& shard);
+
   template <class Archive>
   void serialize(Archive& archive) {
     archive(time_s, pid, cpu_s, steal_s, peak_resident_bytes, socket_queue_bytes, has_status, is_leader,
-            buffer_used_bytes, buffer_peak_bytes, stream_move_count, connection_count, port_bytes);
+            buffer_used_bytes, buffer_peak_bytes, stream_move_count, takeover_count, connection_count, port_bytes);
   }
 };
 
@@ -183,9 +187,10 @@ struct ReplicationChange {
   }
 };
 
-/// A version of the cluster map that changed the holders of partitions, or their order.
+/// A version of the cluster map that the runner received.
 struct PartitionChange {
   double time_s = 0;
+  /// The partitions whose holders, or the order of whose holders, it changed.
   uint64_t partition_count = 0;
 
   template <class Archive>

@@ -134,6 +134,25 @@ std::vector<double> list_shares(const Selection& selection, Unit unit) {
   return shares;
 }
 
+/// The increase of `counter` within the interval, summed over the nodes and their restarts.
+MetricValue sum_increases(const Selection& selection, uint64_t NodeSample::*counter) {
+  MetricValue count;
+  for (const NodeRecord& node : selection.get_run().history.nodes) {
+    const NodeSample* previous = nullptr;
+    for (const NodeSample& sample : node.samples) {
+      if (!sample.has_status) {
+        continue;
+      }
+      if (selection.get_interval_s().contains(sample.time_s)) {
+        const bool has_restarted = previous == nullptr || previous->pid != sample.pid;
+        count = count.value_or(0) + sample.*counter - (has_restarted ? 0 : previous->*counter);
+      }
+      previous = &sample;
+    }
+  }
+  return count;
+}
+
 }  // namespace
 
 MetricValue count_buffer_limit_violations(const Selection& selection) {
@@ -214,22 +233,20 @@ MetricValue count_partition_moves(const Selection& selection) {
   return count;
 }
 
+MetricValue compute_map_versions_per_s(const Selection& selection) {
+  const Range interval_s = selection.get_load_interval_s();
+  const auto count =
+      std::ranges::count_if(selection.get_run().history.partition_changes,
+                            [&](const PartitionChange& change) { return interval_s.contains(change.time_s); });
+  return interval_s.get_length() > 0 ? static_cast<double>(count) / interval_s.get_length() : MetricValue();
+}
+
 MetricValue count_stream_moves(const Selection& selection) {
-  MetricValue count;
-  for (const NodeRecord& node : selection.get_run().history.nodes) {
-    const NodeSample* previous = nullptr;
-    for (const NodeSample& sample : node.samples) {
-      if (!sample.has_status) {
-        continue;
-      }
-      if (selection.get_interval_s().contains(sample.time_s)) {
-        const bool has_restarted = previous == nullptr || previous->pid != sample.pid;
-        count = count.value_or(0) + sample.stream_move_count - (has_restarted ? 0 : previous->stream_move_count);
-      }
-      previous = &sample;
-    }
-  }
-  return count;
+  return sum_increases(selection, &NodeSample::stream_move_count);
+}
+
+MetricValue count_takeovers(const Selection& selection) {
+  return sum_increases(selection, &NodeSample::takeover_count);
 }
 
 double compute_time_to_full_replication_s(const RunAnalysis& run, size_t fault_index) {

@@ -77,6 +77,8 @@ Report create_series(const RunAnalysis& run) {
     const Selection selection(run, "", Range{static_cast<double>(second), second + 1.0});
     series["stream_move_count"].push_back(to_json(count_stream_moves(selection)));
     series["partition_move_count"].push_back(to_json(count_partition_moves(selection)));
+    series["takeover_count"].push_back(to_json(count_takeovers(selection)));
+    series["map_versions_per_s"].push_back(to_json(compute_map_versions_per_s(selection)));
   }
   series["nodes"] = Report::object();
   for (const NodeRecord& node : run.history.nodes) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/check/healthy_sites.h"
 #include "routing/cluster_map.h"
 #include "tracing/tail_analysis.h"
 
@@ -52,8 +53,13 @@ Report describe_tails(const RunAnalysis& run) {
     return Report(traces.describe_tail(std::move(paths)));
   };
   Report tails = Report::object();
+  const std::vector<bool> is_starved = find_starved_sites(run);
   for (const StreamClass& stream_class : run.scenario.classes) {
-    tails[stream_class.name] = describe_selection(Selection(run, stream_class.name, {}).exclude_warmup());
+    const Selection selection = Selection(run, stream_class.name, {}).exclude_warmup();
+    tails[stream_class.name] = describe_selection(selection);
+    if (run.history.remote_host_count > 0 && std::ranges::count(is_starved, true) > 0) {
+      tails[stream_class.name + " from healthy sites"] = describe_selection(selection.exclude_sites(is_starved));
+    }
   }
   for (const Criterion& criterion : run.scenario.criteria) {
     if (criterion.metric.ends_with("_latency_ms") && criterion.interval_s) {
@@ -63,6 +69,23 @@ Report describe_tails(const RunAnalysis& run) {
     }
   }
   return tails;
+}
+
+std::string format_chunk_waits(const RunAnalysis& run) {
+  const TraceSet traces = collect_traces(run);
+  std::string lines;
+  for (const auto& [stream, chunk, path] : list_traced_chunks(run, traces)) {
+    Report waits = Report::array();
+    for (size_t index = 1; index < path.steps.size(); ++index) {
+      const CriticalPath::Step& step = path.steps[index];
+      const int64_t wait_us = (step.time_ns - path.steps[index - 1].time_ns) / 1000;
+      waits.push_back(Report::array({traces.get_node_name(step), get_name(step.queue), wait_us}));
+    }
+    const Report line = {{"stream_name", stream->name}, {"site", stream->site},  {"due_s", chunk->due_s},
+                         {"bytes", chunk->byte_count},  {"weight", path.weight}, {"waits_us", waits}};
+    lines += line.dump(-1, ' ', false, Report::error_handler_t::replace) + '\n';
+  }
+  return lines;
 }
 
 }  // namespace eagerpipe::bench

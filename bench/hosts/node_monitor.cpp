@@ -165,10 +165,7 @@ void NodeMonitor::read_status(const Node& node, NodeSample& sample) const {
     sample.port_bytes.push_back(port.at("received_bytes"));
   }
   for (const nlohmann::json& shard : status.at("shards")) {
-    sample.connection_count += shard.at("transport").at("connection_count").get<uint64_t>();
-    if (node.record.role == kIngressRole && shard.at("role").is_object()) {
-      sample.stream_move_count += shard.at("role").at("move_count").get<uint64_t>();
-    }
+    sample.add_shard_counters(node.record.role, shard);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "bench/check/tail_report.h"
 #include "bench/run/capacity_search.h"
 
 namespace eagerpipe::bench {
@@ -20,7 +21,7 @@ void write_text(const std::filesystem::path& path, const std::string& text) {
 
 /// Fails before the run rather than after it, and leaves no output of an earlier run.
 void truncate_outputs(const RunOptions& options, const OutputPaths& paths) {
-  for (const std::filesystem::path& path : {options.host.results_path, paths.report, paths.history}) {
+  for (const std::filesystem::path& path : {options.host.results_path, paths.report, paths.history, paths.waits}) {
     write_text(path, "");
   }
 }
@@ -33,6 +34,12 @@ void write_report(const Report& report, const OutputPaths& paths) {
 void write_history_if_requested(const History& history, const OutputPaths& paths) {
   if (!paths.history.empty()) {
     write_history(history, paths.history);
+  }
+}
+
+void write_waits_if_requested(const History& history, const OutputPaths& paths) {
+  if (!paths.waits.empty()) {
+    write_text(paths.waits, format_chunk_waits(RunAnalysis(history)));
   }
 }
 
@@ -89,6 +96,7 @@ int find_capacity(RunOptions options, const OutputPaths& paths) {
     if (is_best) {
       best_report = std::move(report);
       write_history_if_requested(history, paths);
+      write_waits_if_requested(history, paths);
     }
     if (!results_path.empty()) {
       is_best ? std::filesystem::rename(options.host.results_path, results_path)
@@ -108,6 +116,7 @@ int find_capacity(RunOptions options, const OutputPaths& paths) {
 int check_history(const History& history, const OutputPaths& paths) {
   const Report report = create_report(history);
   write_report(report, paths);
+  write_waits_if_requested(history, paths);
   return get_exit_status(report);
 }
 

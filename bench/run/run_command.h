@@ -9,6 +9,7 @@ namespace eagerpipe::bench {
 struct OutputPaths {
   std::filesystem::path report;
   std::filesystem::path history;
+  std::filesystem::path waits;
 };
 
 // These print a table, and return the exit status. They throw like run_scenario.

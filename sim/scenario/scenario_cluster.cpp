@@ -61,10 +61,7 @@ bench::NodeSample take_sample(SimulatedNode& node, double time_s) {
     sample.is_leader |= shard["is_leader"].get<bool>();
     sample.buffer_used_bytes += shard["buffers"]["used_bytes"].get<uint64_t>();
     sample.buffer_peak_bytes += shard["buffers"]["peak_bytes"].get<uint64_t>();
-    sample.connection_count += shard["transport"]["connection_count"].get<uint64_t>();
-    if (node.get_role() == kIngressRole && shard["role"].is_object()) {
-      sample.stream_move_count += shard["role"]["move_count"].get<uint64_t>();
-    }
+    sample.add_shard_counters(node.get_role(), shard);
     for (size_t index = 0; const nlohmann::json& port : shard["ports"]) {
       sample.port_bytes.at(index++) += port["sent_bytes"].get<uint64_t>();
       sample.port_bytes.at(index++) += port["received_bytes"].get<uint64_t>();

@@ -45,6 +45,8 @@ class TraceSet {
   std::optional<CriticalPath> find_critical_path(uint64_t key) const;
   std::vector<CriticalPath> list_critical_paths() const;
 
+  const std::string& get_node_name(const CriticalPath::Step& step) const { return nodes_[step.node_index].name; }
+
   /// Describes the slowest 1% of `paths`; docs/operations.md explains the fields. Null without paths.
   nlohmann::json describe_tail(std::vector<CriticalPath> paths) const;
 

@@ -181,8 +181,11 @@ def test_shared_hosts_with_tls_on_remote_hosts(tmp_path: Path) -> None:
             log_directory = tmp_path / "hosts" / address
             stack.enter_context(start_bench("host", scenario, *arguments, "--listen", address, "--logs", log_directory))
         arguments += ["--node-host", ",".join(addresses[:3]), "--tap-host", ",".join(addresses[3:5])]
-        report = run_scenario(scenario, tmp_path, *arguments, "--consumer-host", addresses[5], "--tls")
+        arguments += ["--consumer-host", addresses[5], "--waits", tmp_path / "waits.jsonl"]
+        report = run_scenario(scenario, tmp_path, *arguments, "--tls")
     assert report["tls"]
+    chunks = [json.loads(line) for line in (tmp_path / "waits.jsonl").read_text().splitlines()]
+    assert {(chunk["waits_us"][0][1], chunk["waits_us"][-1][1]) for chunk in chunks} == {("tap", "delivery")}
     machines = {path.stem: path.parent for path in tmp_path.glob("hosts/*/*.log")}
     assert [machines[f"reassembly-{index}"] == machines[f"ingress-{index}"] for index in range(4)] == [True] * 4
     assert machines["ingress-0"] != machines["ingress-1"]
