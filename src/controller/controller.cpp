@@ -23,6 +23,9 @@ constexpr uint8_t kAttachmentFormatVersion = 2;
 constexpr Duration kHandoverDuration = 3s;
 /// Bounds the time without a leader if the standby that hears more nodes cannot reach the store.
 constexpr Duration kMinHandoverInterval = 30s;
+/// The holders' planned changes of a primary or backup enter the map this often. Clients that only read the map wait
+/// for that.
+constexpr Duration kAdoptionInterval = 2s;
 
 bool has_failed(const NodeInfo& before, const NodeInfo& after) {
   return before.is_running() && (!after.is_running() || after.incarnation != before.incarnation);
@@ -117,6 +120,10 @@ void Controller::tick() {
   const bool is_move_round = membership_.get_time() >= next_move_time_;
   if (is_move_round) {
     next_move_time_ = membership_.get_time() + kLoadControl.move_interval;
+  }
+  is_adoption_round_ = membership_.get_time() >= next_adoption_time_;
+  if (is_adoption_round_) {
+    next_adoption_time_ = membership_.get_time() + kAdoptionInterval;
   }
   bool is_changed = update_identity();
   is_changed |= adjust_map_clock(draft_, loop_);
@@ -351,6 +358,7 @@ PendingProbe Controller::start_probe(ShardId shard, ProbeRequest request) {
 
 bool Controller::plan_role(LogRole& role, bool is_move_round) {
   RoleView view = update_role_view(role);
+  view.adopts_planned_changes = is_adoption_round_;
   std::vector<PartitionInfo>& partitions = draft_.*role.partitions;
   if (partitions.front().epoch == 0) {
     role.failure_version = draft_.version + 1;

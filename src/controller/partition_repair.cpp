@@ -40,7 +40,7 @@ void require_verification(std::span<Holder> holders) {
 }
 
 /// The winner changes places with the primary that it has replaced, so nothing is copied if that one returns.
-void adopt_election(PartitionInfo& partition, ShardId winner) {
+void adopt_election(PartitionInfo& partition, ShardId winner, ShardId complete_backup) {
   for (Holders* holders : {&partition.holders, &partition.standbys}) {
     if (auto* holder = std::ranges::find(*holders, winner, &Holder::shard); holder != holders->end()) {
       std::swap(*holder, partition.holders[0]);
@@ -50,6 +50,13 @@ void adopt_election(PartitionInfo& partition, ShardId winner) {
   }
   require_verification(partition.holders);
   partition.holders[0].state = HolderState::kComplete;
+  if (auto* standby = std::ranges::find(partition.standbys, complete_backup, &Holder::shard);
+      standby != partition.standbys.end()) {
+    std::swap(*standby, partition.holders[1]);
+  }
+  if (partition.holders[1].shard == complete_backup) {
+    partition.holders[1].state = HolderState::kComplete;
+  }
 }
 
 /// A copy of `copy_epoch` has committed entries that the holders lack. They may have used those indexes again, so no
@@ -162,9 +169,11 @@ class Repair {
         corrupt_copies_.insert({id, reporter});
       }
     }
-    for (const auto& [id, term] : report.won_elections) {
-      if (is_current(id, term) && partitions_[id].find_holder(reporter) != nullptr) {
-        election_winners_[id] = std::max(election_winners_[id], std::pair(term, reporter));
+    for (const LeadershipChange& change : report.leadership_changes) {
+      const PartitionId id = change.partition;
+      if (is_current(id, change.term) && partitions_[id].find_holder(reporter) != nullptr &&
+          change.term > election_winners_[id].second.term) {
+        election_winners_[id] = {reporter, change};
       }
     }
     const auto is_from_primary = [&](PartitionId id, uint32_t term) {
@@ -246,6 +255,11 @@ class Repair {
             blocked_backfills_.contains({id, holders.back().shard}));
   }
 
+  bool is_adoption_due(PartitionId id) const {
+    const auto winner = election_winners_.find(id);
+    return winner != election_winners_.end() && (view_.adopts_planned_changes || !winner->second.second.is_planned);
+  }
+
   bool needs_repair(PartitionId id) const {
     const PartitionInfo& partition = partitions_[id];
     const auto is_intact = [&](const Holder& holder) {
@@ -255,7 +269,7 @@ class Repair {
            (partition.state != PartitionState::kActive || !std::ranges::all_of(partition.holders, is_intact) ||
             (is_moving(partition) && is_complete(partition.holders.back())) ||
             is_backfill_target_full(id, partition.holders) || standby_planner_.needs_update(partition) ||
-            election_winners_.contains(id) || blocked_elections_.contains(id) ||
+            is_adoption_due(id) || blocked_elections_.contains(id) ||
             (!partition.retired_holders.empty() && replicated_partitions_.contains(id)));
   }
 
@@ -263,7 +277,7 @@ class Repair {
     load_ = view_.load->get_expected(id);
     PartitionInfo partition = partitions_[id];
     if (const auto winner = election_winners_.find(id); winner != election_winners_.end()) {
-      adopt_election(partition, winner->second.second);
+      adopt_election(partition, winner->second.first, winner->second.second.complete_backup);
     } else if (blocked_elections_.contains(id)) {
       require_verification(partition.holders);
     }
@@ -509,8 +523,8 @@ class Repair {
   std::map<PartitionId, uint32_t> contradicting_epochs_;
   absl::flat_hash_set<CopyKey> corrupt_copies_;
   absl::flat_hash_set<CopyKey> blocked_backfills_;
-  /// The primary of the highest reported term, if that is not the first holder.
-  absl::flat_hash_map<PartitionId, std::pair<uint32_t, ShardId>> election_winners_;
+  /// The primary of the highest reported term, if the map does not show it or its backup.
+  absl::flat_hash_map<PartitionId, std::pair<ShardId, LeadershipChange>> election_winners_;
   absl::flat_hash_set<PartitionId> blocked_elections_;
   /// Those whose primary reports that two running holders have every payload of earlier epochs.
   absl::flat_hash_set<PartitionId> replicated_partitions_;

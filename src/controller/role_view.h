@@ -94,6 +94,8 @@ struct RoleView {
   std::set<PartitionId> backlogged_partitions;
   /// As ControllerSettings::holder_count.
   size_t holder_count = 3;
+  /// Whether the map takes over the holders' handovers now. Clients know them already, so they share few map versions.
+  bool adopts_planned_changes = true;
 
   bool has_reported_overload(Overload overload) const {
     return std::ranges::any_of(observations, [overload](const NodeObservation& observation) {

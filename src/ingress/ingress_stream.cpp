@@ -149,7 +149,7 @@ void IngressStream::run_maintenance() {
   if (log_.get_missing_bytes() > 0 &&
       get_context().loop.get_time() - log_.find_chunk(log_.get_appended_position().next_sequence)->arrival_time >
           2 * kLoadControl.ejection_time) {
-    ingress_.get_log().report_lag(log_.get_partition(), PartitionLag::kLongTransfer);
+    ingress_.get_log().report_lag(log_.get_partition(), PartitionLag::kLongTransfer, get_byte_rate());
   }
   routes_.run_maintenance();
 }

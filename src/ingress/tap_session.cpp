@@ -125,6 +125,7 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
   }
   checksum_kind_ = request.checksum_kind;
   accepts_redirects_ = request.accepts_redirects;
+  is_stored_input_ = request.is_stored_input;
   if (!permitted_tenant_.empty() && permitted_tenant_ != request.tenant) {
     return reject(Cause::kAccessDenied, "the credential does not permit writing to another tenant");
   }
@@ -460,8 +461,9 @@ void TapSession::measure_transfer(bool is_chunk_complete) {
   const PartitionLag lag = transfer_meter_.end_chunk(now);
   if (lag == PartitionLag::kNone && busy_time_ < now - kLoadControl.max_refusal_time) {
     busy_time_.reset();
-  } else if (lag != PartitionLag::kNone && busy_time_ < now - kLoadControl.established_rate_lifetime) {
-    ingress_.get_log().report_lag(stream_->get_log().get_partition(), lag);
+  } else if (lag != PartitionLag::kNone && !is_stored_input_ &&
+             busy_time_ < now - kLoadControl.established_rate_lifetime) {
+    ingress_.get_log().report_lag(stream_->get_log().get_partition(), lag, stream_->get_byte_rate());
   }
 }
 

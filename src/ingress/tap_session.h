@@ -82,6 +82,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   bool is_exclusive_ = false;
   bool accepts_redirects_ = false;
   uint16_t lane_count_ = 1;
+  /// Such input is sent as fast as any path allows, so it always seems to lag.
+  bool is_stored_input_ = false;
   /// A failure has delayed the tap, and every chunk since has queued behind another.
   bool has_stalled_ = false;
   StreamChecksumKind checksum_kind_ = StreamChecksumKind::kUnspecified;

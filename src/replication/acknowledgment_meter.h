@@ -42,6 +42,8 @@ class AcknowledgmentMeter {
       session_.reset();
       last_sample_ = now - start_time_;
       mean_sample_ += (last_sample_ - mean_sample_) / 4;
+      sample_sum_ += last_sample_;
+      ++sample_count_;
       meter_.record_sojourn(last_sample_);
       has_sample_ = true;
     }
@@ -55,6 +57,15 @@ class AcknowledgmentMeter {
     const bool is_in_use = has_sample_ || is_timing() || other_delay;
     delay_.update(is_in_use ? std::optional(signal.get_standing_delay()) : std::nullopt, interval);
     has_sample_ = false;
+  }
+
+  /// The mean of the samples since the last call, or the age of the pending one if there is none. Null while the link
+  /// is idle.
+  std::optional<Duration> take_mean_delay(TimePoint now) {
+    if (sample_count_ > 0) {
+      return std::exchange(sample_sum_, 0s) / std::exchange(sample_count_, 0);
+    }
+    return is_timing() ? std::optional(get_current_delay(now)) : std::nullopt;
   }
 
   /// Null while the link is idle.
@@ -74,6 +85,8 @@ class AcknowledgmentMeter {
   TimePoint start_time_;
   Duration last_sample_{};
   Duration mean_sample_{};
+  Duration sample_sum_{};
+  int sample_count_ = 0;
   bool has_sample_ = false;
   QueueMeter meter_;
   RecentDelay delay_;

@@ -82,7 +82,7 @@ void Election::apply_assignment(PartitionId partition, bool may_vote) {
     if (copy.header.gap.is_empty() && !find_needed_absent_entry(copy) && state.promised_term <= assignment.epoch) {
       promise_term(partition, assignment.epoch, context_.id);
       state.has_primary = true;
-      primary_.start_term(partition, assignment.epoch, {});
+      primary_.start_term(partition, assignment.epoch, {}, {});
     } else {
       primary_.stop_leading(partition);
       block_election(partition, "the appointed copy is not complete");
@@ -350,8 +350,12 @@ void Election::add_to_report(LogReport& report) const {
   for (size_t id = 0; id < partitions_.size(); ++id) {
     const Partition& state = partitions_[id];
     const auto partition = static_cast<PartitionId>(id);
-    if (state.has_primary && state.promised_shard == context_.id && !is_first_holder(partition)) {
-      report.won_elections.push_back({partition, state.promised_term});
+    if (state.has_primary && state.promised_shard == context_.id) {
+      const ShardId backup = primary_.find_complete_backup(partition);
+      if (!is_first_holder(partition) || (backup.is_valid() && backup != get_assignment(partition).holders[1].shard)) {
+        report.leadership_changes.push_back(
+            {partition, state.promised_term, backup, state.has_won_handover || is_first_holder(partition)});
+      }
     } else if ((state.is_blocked || state.leaderless_tick_count >= kProgressTimeoutTicks) &&
                is_first_holder(partition)) {
       report.blocked_elections.push_back({partition, state.epoch});

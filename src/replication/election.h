@@ -42,6 +42,8 @@ class Election final : public VoteHandler, public PromiseHandler {
   PrimaryHint get_primary_hint(PartitionId partition) const;
   /// The elections that this shard has won although the map names another primary.
   uint64_t get_takeover_count() const { return takeover_count_; }
+  /// The elections that it has won because a slow primary asked for them. They are no takeovers.
+  uint64_t get_handover_count() const { return handover_count_; }
 
  private:
   /// A voter stops protecting its primary after this many ticks without a message.
@@ -74,6 +76,8 @@ class Election final : public VoteHandler, public PromiseHandler {
     /// A quorum could not complete this copy, so another candidacy would not either.
     bool is_blocked = false;
     bool is_step_down_queued = false;
+    /// This shard has won `promised_term` at the request of its predecessor.
+    bool has_won_handover = false;
     /// The ticks since this shard last heard the primary or the candidate that it has promised.
     uint32_t silent_tick_count = 0;
     /// The ticks since it last heard a primary, or its own copy last changed as a candidate.
@@ -116,6 +120,8 @@ class Election final : public VoteHandler, public PromiseHandler {
     std::vector<Voter> voters;
     /// The primary whose silence has caused this candidacy, if any.
     ShardId silent_shard;
+    /// The one that has caused it, if any.
+    std::optional<Handover> request;
     /// The ticks since the phase began or last made progress, and the copy's end position and offers then.
     uint32_t idle_tick_count = 0;
     LogPosition end_position = 0;
@@ -161,8 +167,9 @@ class Election final : public VoteHandler, public PromiseHandler {
 
   void on_promise(const FollowerLink& link, const Promise& promise) override;
   void on_refusal(const Refusal& refusal) override;
+  void on_handover(const Handover& handover) override;
 
-  void start_candidacy(PartitionId partition, bool is_handover);
+  void start_candidacy(PartitionId partition, bool is_handover, const std::optional<Handover>& request = {});
   /// Returns 0 if the epoch has no term left for this shard.
   uint32_t choose_term(PartitionId partition) const;
   std::vector<Voter> list_voters(const PartitionInfo& assignment);
@@ -196,6 +203,7 @@ class Election final : public VoteHandler, public PromiseHandler {
   /// By partition and sender.
   std::map<std::pair<PartitionId, ShardId>, WaitingPrepare> waiting_prepares_;
   uint64_t takeover_count_ = 0;
+  uint64_t handover_count_ = 0;
   std::set<PartitionId> unannounced_partitions_;
   PrimaryAnnouncer announcer_;
   Task announce_task_;

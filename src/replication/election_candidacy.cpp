@@ -58,7 +58,7 @@ std::vector<Election::Voter> Election::list_voters(const PartitionInfo& assignme
   return voters;
 }
 
-void Election::start_candidacy(PartitionId partition, bool is_handover) {
+void Election::start_candidacy(PartitionId partition, bool is_handover, const std::optional<Handover>& request) {
   Partition& state = partitions_[partition];
   const PartitionInfo& assignment = get_assignment(partition);
   const bool is_incumbent = primary_.is_leading(partition);
@@ -83,7 +83,8 @@ void Election::start_candidacy(PartitionId partition, bool is_handover) {
                       .is_handover = is_handover,
                       .has_restarted = has_restarted(assignment, context_.id, context_.incarnation),
                       .voters = list_voters(assignment),
-                      .silent_shard = silent_shard};
+                      .silent_shard = silent_shard,
+                      .request = request};
   if (!is_incumbent && !is_quorum(candidacy, [](const Voter& voter) { return !voter.has_restarted; })) {
     state.leaderless_tick_count = is_handover ? 0 : kProgressTimeoutTicks;
     return;
@@ -145,6 +146,16 @@ void Election::on_refusal(const Refusal& refusal) {
   } else if (is_primary && refusal.required_term > refusal.term && state.epoch == get_assignment(partition).epoch) {
     // The follower has promised a candidate that did not win, and follows only a higher term.
     start_candidacy(partition, false);
+  }
+}
+
+void Election::on_handover(const Handover& handover) {
+  const Partition& state = partitions_[handover.partition];
+  const PartitionCopy& copy = store_.get_partition(handover.partition);
+  if (state.has_primary && state.promised_term == handover.term &&
+      state.epoch == get_assignment(handover.partition).epoch && !candidacies_.contains(handover.partition) &&
+      !copy.has_holes() && !find_needed_absent_entry(copy)) {
+    start_candidacy(handover.partition, true, handover);
   }
 }
 
@@ -269,14 +280,16 @@ void Election::continue_candidacies() {
 void Election::win_election(PartitionId partition) {
   Partition& state = partitions_[partition];
   const ShardId silent_shard = candidacies_.at(partition).silent_shard;
+  const std::optional<Handover> request = candidacies_.at(partition).request;
   end_candidacy(partition);
   // The map of a later epoch is applied in one of the next steps.
   if (state.epoch == get_assignment(partition).epoch) {
     spdlog::debug("partition {} is led in term {}", partition, state.promised_term);
-    takeover_count_ += is_first_holder(partition) ? 0 : 1;
+    state.has_won_handover = request.has_value();
+    (state.has_won_handover ? handover_count_ : takeover_count_) += is_first_holder(partition) ? 0 : 1;
     state.has_primary = true;
     state.silent_tick_count = state.leaderless_tick_count = 0;
-    primary_.start_term(partition, state.promised_term, silent_shard);
+    primary_.start_term(partition, state.promised_term, silent_shard, request);
   }
 }
 

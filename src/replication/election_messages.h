@@ -23,6 +23,21 @@ struct Prepare {
   }
 };
 
+/// The primary of `term` asks its backup, which has every payload, to campaign.
+struct Handover {
+  PartitionId partition = 0;
+  uint32_t term = 0;
+  /// The holder that should get the new primary's payloads.
+  ShardId backup;
+  /// The payload rate that the sender has carried. A stream that lags above it is catching up.
+  double byte_rate = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, term, backup, byte_rate);
+  }
+};
+
 /// The voter acknowledges nothing of a lower term from now on, so its copy stays as it is described here.
 struct Promise {
   PartitionId partition = 0;

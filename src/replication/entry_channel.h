@@ -19,6 +19,8 @@ struct Session {
   EntryIndex manifest_committed_index = 0;
   EntryIndex manifest_last_index = 0;
   PayloadScope scope = PayloadScope::kAll;
+  /// The size of the manifest's entries in the sender's log.
+  uint64_t manifest_used_bytes = 0;
   /// The other side gets the descriptors of corrupt entries too.
   bool is_offer = false;
   /// The manifest's entries are not all listed yet. Nothing commits meanwhile, so none of them is released.

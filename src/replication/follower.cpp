@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "replication/copy_history.h"
+#include "replication/handover_policy.h"
 
 namespace eagerpipe::replication {
 namespace {
@@ -66,7 +67,8 @@ void Follower::handle_disk_progress() {
   }
 }
 
-void Follower::run_tick() {
+void Follower::run_tick(Duration shard_delay) {
+  shard_delay_ = shard_delay - shard_delay % (kMinRemediedDelay / kMinDelayRatio);
   update_highest_claim();
   report_space();
   for (size_t partition = 0; partition < partitions_.size(); ++partition) {
@@ -141,6 +143,13 @@ void Follower::on_manifest(PrimaryLink& link, Manifest manifest) {
 void Follower::on_prepare(PrimaryLink& link, const Prepare& prepare) {
   check_partition(prepare.partition);
   votes_->on_prepare(link, prepare);
+}
+
+void Follower::on_handover(PrimaryLink& link, const Handover& handover) {
+  check_partition(handover.partition);
+  if (is_following(handover.partition, link) && partitions_[handover.partition].term == handover.term) {
+    votes_->on_handover(handover);
+  }
 }
 
 bool Follower::is_promised_term(PartitionId partition, uint32_t term) const {

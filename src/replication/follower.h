@@ -24,6 +24,7 @@ class VoteHandler {
 
   virtual ~VoteHandler() = default;
   virtual void on_prepare(PrimaryLink& link, const Prepare& prepare) = 0;
+  virtual void on_handover(const Handover& handover) = 0;
   /// Whether the sender of a manifest is the primary of `term`, and this shard follows it.
   virtual Verdict judge_primary(PrimaryLink& link, PartitionId partition, uint32_t term) = 0;
   virtual bool is_promised_term(PartitionId partition, uint32_t term) const = 0;
@@ -50,8 +51,9 @@ class Follower final : private PrimaryLinkHandler {
   /// Call it once per tick. Returns the shards that have a link to this one and are not silent.
   absl::flat_hash_set<ShardId> list_heard_shards();
   void handle_disk_progress();
-  /// Reports the space, and ends the sessions whose copies have become corrupt before the map lists them as complete.
-  void run_tick();
+  /// Reports the space and `shard_delay`, and ends the sessions whose copies have become corrupt before the map lists
+  /// them as complete.
+  void run_tick(Duration shard_delay);
   /// Whether a session is filling the copy's gap.
   bool has_session(PartitionId partition) const { return partitions_[partition].link != nullptr; }
   bool is_following(PartitionId partition, const PrimaryLink& link) const {
@@ -109,6 +111,8 @@ class Follower final : private PrimaryLinkHandler {
   void on_manifest(PrimaryLink& link, Manifest manifest) override;
   void on_commit(PrimaryLink& link, const SessionIndex& position) override;
   void on_prepare(PrimaryLink& link, const Prepare& prepare) override;
+  void on_handover(PrimaryLink& link, const Handover& handover) override;
+  Duration get_shard_delay() const override { return shard_delay_; }
   bool is_promised_term(PartitionId partition, uint32_t term) const override;
   void on_entry(PrimaryLink& link, const ReceivedEntry& received) override;
   void on_redundant_payloads(PrimaryLink& link, const SessionIndex& position) override;
@@ -156,6 +160,7 @@ class Follower final : private PrimaryLinkHandler {
   /// By primary, each with its expiry time.
   std::map<ShardId, std::pair<SpaceClaim, TimePoint>> space_claims_;
   SpaceClaim highest_claim_;
+  Duration shard_delay_{};
 };
 
 }  // namespace eagerpipe::replication

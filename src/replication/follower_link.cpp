@@ -39,6 +39,7 @@ void FollowerLink::connect() {
 }
 
 void FollowerLink::run_tick() {
+  delay_.update(acknowledgment_meter_.take_mean_delay(context_.loop.get_time()));
   connect();
   if (is_open()) {
     // What the network is still delivering, however slowly, the follower cannot have acknowledged.
@@ -114,7 +115,8 @@ void FollowerLink::run_transfers() {
 std::shared_ptr<Session> FollowerLink::start_session(PartitionId partition, uint32_t term, SessionId id,
                                                      PayloadScope scope) {
   const CopyHeader& header = transfers_.store.get_partition(partition).header;
-  auto session = std::make_shared<Session>(Session{id, partition, header.committed_index, header.last_index, scope});
+  auto session = std::make_shared<Session>(Session{id, partition, header.committed_index, header.last_index, scope,
+                                                   transfers_.store.get_partition(partition).used_bytes});
   Manifest manifest{.partition = partition,
                     .term = term,
                     .session = id,
@@ -190,6 +192,11 @@ void FollowerLink::send_prepare(const Prepare& prepare) {
   update_task_.schedule();
 }
 
+void FollowerLink::send_handover(const Handover& handover) {
+  update_.handovers.push_back(handover);
+  update_task_.schedule();
+}
+
 void FollowerLink::send_redundant_payloads(const SessionIndex& position) {
   update_.redundant_payloads.push_back(position);
   update_task_.schedule();
@@ -216,7 +223,8 @@ void FollowerLink::send_update(bool is_heartbeat) {
   }
   committed_sessions_.clear();
   const bool has_content = !update_.manifests.empty() || !update_.commits.empty() || !update_.term_checks.empty() ||
-                           !update_.prepares.empty() || !update_.redundant_payloads.empty() || update_.space_claim;
+                           !update_.prepares.empty() || !update_.handovers.empty() ||
+                           !update_.redundant_payloads.empty() || update_.space_claim;
   if (has_content || is_heartbeat) {
     send_in_parts(*link_, PrimaryUpdate::kType, encode_temporary(update_));
     update_time_ = has_content ? context_.loop.get_time() : update_time_;
@@ -225,6 +233,7 @@ void FollowerLink::send_update(bool is_heartbeat) {
   update_.commits.clear();
   update_.term_checks.clear();
   update_.prepares.clear();
+  update_.handovers.clear();
   update_.redundant_payloads.clear();
   update_.space_claim.reset();
 }

@@ -7,6 +7,7 @@
 
 #include "replication/acknowledgment_meter.h"
 #include "replication/entry_channel.h"
+#include "replication/handover_policy.h"
 #include "replication/replicated_log.h"
 #include "routing/role.h"
 
@@ -63,6 +64,13 @@ class FollowerLink final : private LinkHandler {
   /// When is_writable last returned true, or the creation time.
   TimePoint get_writable_time() const { return writable_time_; }
   AcknowledgmentMeter& get_acknowledgment_meter() { return acknowledgment_meter_; }
+  /// The mean delay of the acknowledgments in a tick.
+  const FadingDelay& get_delay() const { return delay_; }
+  /// For how long that delay has been far above this shard's usual one.
+  Slowness& get_slowness() { return slowness_; }
+  const Slowness& get_slowness() const { return slowness_; }
+  /// As FollowerSpace::shard_delay.
+  Duration get_shard_delay() const { return space_ ? space_->shard_delay : 0s; }
 
   // The following need an open link.
 
@@ -85,6 +93,7 @@ class FollowerLink final : private LinkHandler {
   void queue_descriptors(const std::shared_ptr<Session>& session);
   void send_term_check(const TermCheck& check);
   void send_prepare(const Prepare& prepare);
+  void send_handover(const Handover& handover);
   void send_redundant_payloads(const SessionIndex& position);
   /// Lets waiting commits and descriptors share a write with the data of this iteration, so that they cost the follower
   /// no wake-up.
@@ -109,6 +118,8 @@ class FollowerLink final : private LinkHandler {
   uint32_t idle_tick_count_ = 0;
   uint32_t overdue_tick_count_ = 0;
   AcknowledgmentMeter acknowledgment_meter_;
+  FadingDelay delay_;
+  Slowness slowness_;
 
   std::unique_ptr<Link> link_;
   std::optional<EntryChannel> live_channel_;

@@ -105,6 +105,21 @@ struct PartitionTerm {
   }
 };
 
+/// A primary that is not the map's, or whose backup is not.
+struct LeadershipChange {
+  PartitionId partition = 0;
+  uint32_t term = 0;
+  /// The follower that has every entry with its payload and gets the new ones, if the primary knows of one.
+  ShardId complete_backup;
+  /// No holder has failed, so the map need not show the change at once.
+  bool is_planned = false;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, term, complete_backup, is_planned);
+  }
+};
+
 struct PartitionLoad {
   /// The time constant of the average `bytes_per_s`, which starts at zero when a shard becomes the primary.
   static constexpr Duration kTimeConstant = kLoadControl.averaging_time;
@@ -161,8 +176,7 @@ struct LogReport {
   /// The ingress partitions in which a stream's results are late. A new primary of ingress or sink would discard the
   /// stages' work on them.
   std::vector<PartitionId> backlogged_partitions;
-  /// The partitions that this shard leads although it is not their first holder.
-  std::vector<PartitionTerm> won_elections;
+  std::vector<LeadershipChange> leadership_changes;
   /// The partitions whose first holder it is, and in which it finds no quorum or cannot complete its copy.
   std::vector<PartitionTerm> blocked_elections;
 
@@ -170,7 +184,7 @@ struct LogReport {
   void serialize(Archive& archive) {
     archive(positions, synchronized_followers, follower_delays, corrupt_copies, disk_error, role_error, partition_loads,
             write_delay, last_write_duration, used_fraction, capacity_bytes, blocked_partitions, blocked_backfills,
-            overload, backlogged_partitions, won_elections, blocked_elections);
+            overload, backlogged_partitions, leadership_changes, blocked_elections);
   }
 };
 

@@ -74,8 +74,7 @@ class MappedLogShard final : public LogShard {
     // The node has passed all checks of its directory by now, and a controller has listed it.
     store_.set_identity(identity_);
     store_.ensure_partition_count(get_assignments().size());
-    primary_.emplace(context, store_, steps_, table,
-                     routing.is_recovery_paced ? TrafficClass::kExcess : TrafficClass::kLive);
+    primary_.emplace(context, store_, steps_, table, routing);
     restorer_.emplace(context, store_, steps_, table);
     restore_source_.emplace(*primary_);
     follower_.emplace(context, store_, steps_, *restorer_, table);
@@ -163,6 +162,9 @@ class MappedLogShard final : public LogShard {
             {"entry_count", entry_count},
             {"absent_payload_count", absent_count},
             {"takeover_count", election_->get_takeover_count()},
+            {"handover_count", election_->get_handover_count()},
+            {"backup_exchange_count", primary_->get_exchange_count()},
+            {"shard_delay_s", to_seconds(primary_->get_shard_delay())},
             {"substitution_count", primary_->get_substitution_count()},
             {"partition_count", copy_count},
             {"primary_partition_count", acquired_count},
@@ -237,7 +239,9 @@ class MappedLogShard final : public LogShard {
                                        max_size, std::move(handler));
   }
 
-  void report_lag(PartitionId partition, PartitionLag lag) override { primary_->report_lag(partition, lag); }
+  void report_lag(PartitionId partition, PartitionLag lag, double stream_byte_rate) override {
+    primary_->report_lag(partition, lag, stream_byte_rate);
+  }
   LogUsage get_usage(PartitionId partition) const override { return primary_->get_usage(partition); }
   void set_space_claim(PartitionId partition, const SpaceClaim& claim) override {
     primary_->set_space_claim(partition, claim);
@@ -352,8 +356,8 @@ class MappedLogShard final : public LogShard {
   }
 
   void run_tick() {
-    primary_->run_tick();
-    follower_->run_tick();
+    primary_->run_tick(write_meter_.get_delay());
+    follower_->run_tick(primary_->get_shard_delay());
     election_->run_tick();
     log_failovers();
     restorer_->run_tick();

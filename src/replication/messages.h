@@ -150,6 +150,7 @@ struct PrimaryUpdate {
   std::vector<SessionIndex> commits;
   std::vector<TermCheck> term_checks;
   std::vector<Prepare> prepares;
+  std::vector<Handover> handovers;
   /// For standbys that are short of space: the primary and its backup have synced every payload up to these indexes.
   std::vector<SessionIndex> redundant_payloads;
   /// Replaces the sender's claim.
@@ -157,7 +158,7 @@ struct PrimaryUpdate {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(manifests, commits, term_checks, prepares, redundant_payloads, space_claim);
+    archive(manifests, commits, term_checks, prepares, handovers, redundant_payloads, space_claim);
   }
 };
 
@@ -300,12 +301,14 @@ struct FollowerSpace {
   /// The total of this link's manifests.
   uint64_t received_run_count = 0;
   SpaceClaim highest_claim;
+  /// The follower's own Primary::get_shard_delay, rounded so that it rarely changes.
+  Duration shard_delay{};
 
   bool operator==(const FollowerSpace&) const = default;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(limit_bytes, used_bytes, received_charge_bytes, received_run_count, highest_claim);
+    archive(limit_bytes, used_bytes, received_charge_bytes, received_run_count, highest_claim, shard_delay);
   }
 };
 

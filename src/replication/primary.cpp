@@ -9,16 +9,18 @@
 namespace eagerpipe::replication {
 
 Primary::Primary(const ShardContext& context, LogStore& store, StepQueue& steps, PartitionTable table,
-                 TrafficClass backfill_class)
+                 const RoutingSettings& routing)
     : context_(context),
       store_(store),
       table_(table),
       resume_task_(context.loop, [this] { resume_work(); }),
       transfers_{store, context.pool, steps, [this] { resume_task_.schedule(); }},
-      links_(context, transfers_, *this, backfill_class),
-      partitions_((context.map.get().*table).size()) {}
+      links_(context, transfers_, *this, routing.is_recovery_paced ? TrafficClass::kExcess : TrafficClass::kLive),
+      partitions_((context.map.get().*table).size()),
+      moves_partitions_(routing.has_handovers && routing.node_policy != RoutingSettings::NodePolicy::kStaticHash) {}
 
-void Primary::start_term(PartitionId partition, uint32_t term, ShardId silent_shard) {
+void Primary::start_term(PartitionId partition, uint32_t term, ShardId silent_shard,
+                         const std::optional<Handover>& handover) {
   const PartitionInfo& assignment = get_assignment(partition);
   const PartitionCopy& copy = store_.get_partition(partition);
   // The followers drop what the manifest lacks, so a gap here would remove their copies of its entries.
@@ -49,6 +51,14 @@ void Primary::start_term(PartitionId partition, uint32_t term, ShardId silent_sh
         state.replicas.push_back(std::move(replica));
       }
     }
+  }
+  if (handover && state.replicas.size() == 2) {
+    state.usual_byte_rate = handover->byte_rate;
+    if (state.replicas[1].link->get_shard() == handover->backup) {
+      std::swap(state.replicas[0], state.replicas[1]);
+    }
+    state.replicas[0].is_standby = false;
+    state.replicas[1].is_standby = true;
   }
   choose_followers(partition);
 }
@@ -92,7 +102,7 @@ void Primary::handle_disk_progress() {
   }
 }
 
-void Primary::run_tick() {
+void Primary::run_tick(Duration write_delay) {
   links_.run_tick();
   for (size_t partition = 0; partition < partitions_.size(); ++partition) {
     for (Replica& replica : partitions_[partition].replicas) {
@@ -116,6 +126,7 @@ void Primary::run_tick() {
     }
   }
   measure_followers();
+  review_delays(write_delay);
   resume_task_.schedule();
 }
 
@@ -386,6 +397,7 @@ void Primary::queue_acquisition(PartitionId partition) {
         return StepQueue::Result::kUnfinished;
       }
       state.is_acquired = true;
+      state.acquisition_time = context_.loop.get_time();
       handler_->on_partition_acquired(partition);
     }
     return StepQueue::Result::kDone;

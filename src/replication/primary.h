@@ -31,7 +31,7 @@ class PromiseHandler {
 class Primary final : private FollowerLinkHandler {
  public:
   Primary(const ShardContext& context, LogStore& store, StepQueue& steps, PartitionTable table,
-          TrafficClass backfill_class);
+          const RoutingSettings& routing);
 
   void set_handler(LogHandler& handler) { handler_ = &handler; }
   LogHandler& get_handler() const { return *handler_; }
@@ -39,8 +39,9 @@ class Primary final : private FollowerLinkHandler {
   /// `handler` has its own sessions on the links, and gets all their updates and losses too.
   void set_offer_handler(FollowerLinkHandler& handler) { offer_handler_ = &handler; }
   /// Starts or continues leading, with the other holders of the map as followers. The copy has every committed entry.
-  /// `silent_shard` is a follower that is known to be stalled, or invalid.
-  void start_term(PartitionId partition, uint32_t term, ShardId silent_shard);
+  /// `silent_shard` is a follower that is known to be stalled, or invalid. `handover` is the request that has made
+  /// this shard the primary, if any.
+  void start_term(PartitionId partition, uint32_t term, ShardId silent_shard, const std::optional<Handover>& handover);
   /// Commits nothing more in the present term. The role keeps the partition, because this shard may win the next.
   void suspend_term(PartitionId partition);
   void stop_leading(PartitionId partition);
@@ -48,9 +49,10 @@ class Primary final : private FollowerLinkHandler {
   std::shared_ptr<FollowerLink> get_link(const Holder& holder) { return links_.get_link(holder); }
   SessionId create_session_id() { return next_session_++; }
   void handle_disk_progress();
-  /// Reconnects, repeats rejected sessions, sends heartbeats, measures delays and replaces stalled followers.
-  void run_tick();
-  void report_lag(PartitionId partition, PartitionLag lag);
+  /// Reconnects, repeats rejected sessions, sends heartbeats, measures delays, and replaces stalled and slow holders.
+  /// `write_delay` is that of this shard's disk.
+  void run_tick(Duration write_delay);
+  void report_lag(PartitionId partition, PartitionLag lag, double stream_byte_rate);
   /// Needs `report.disk_error`.
   void add_to_report(LogReport& report) const;
 
@@ -61,6 +63,12 @@ class Primary final : private FollowerLinkHandler {
   bool is_follower(PartitionId partition, const FollowerLink& link) const;
   /// How often a standby has begun to substitute for a backup.
   uint64_t get_substitution_count() const { return substitution_count_; }
+  /// How often a standby and a backup have exchanged their duties.
+  uint64_t get_exchange_count() const { return exchange_count_; }
+  /// The delay that this shard's thread, ports and disk have recently added to its commits.
+  Duration get_shard_delay() const { return shard_delay_; }
+  /// Invalid unless the partition has one backup and one standby, and that backup has every payload.
+  ShardId find_complete_backup(PartitionId partition) const;
   /// Loads what an entry or a commit needs, at depths 0 and 1. `partition` may be unknown.
   void prefetch_partition(PartitionId partition, size_t depth) const;
   TimePoint request_leadership_proof(PartitionId partition);
@@ -116,15 +124,28 @@ class Primary final : private FollowerLinkHandler {
     bool is_loading = false;
     /// Null until this term's partition record is durable.
     std::optional<EntryIndex> durable_index;
-    /// In the order of the map, so the standbys are last.
+    /// The standbys are last. They are the map's, unless a handover or a slow backup has changed the duties.
     absl::InlinedVector<Replica, 2> replicas;
     RateMeter<PartitionLoad::kTimeConstant / 1ms> byte_rate;
+    TimePoint acquisition_time;
+    bool has_exchanged_followers = false;
+    /// The mean of `byte_rate` while no stream lags, or the predecessor's rate; 0 if neither is known.
+    double usual_byte_rate = 0;
+    /// The rounds in which it has been led without a lag, and with one.
+    uint32_t steady_round_count = 0;
+    uint32_t lagging_round_count = 0;
     /// Of the latest request for a proof of leadership, and of the latest one that is answered.
     TimePoint proof_request_time;
     TimePoint proof_time;
     std::optional<TimePoint> substitution_time;
 
     auto get_awaited_replicas() const { return replicas | std::views::filter(&Replica::is_awaited); }
+    /// `byte_rate` without the bias from its start at zero.
+    double estimate_byte_rate(TimePoint now) const;
+    bool may_move() const { return is_acquired && !is_suspended && has_backup_and_standby(); }
+    bool has_backup_and_standby() const {
+      return replicas.size() == 2 && !replicas[0].is_standby && replicas[1].is_standby;
+    }
   };
 
   /// `index` is durable once `position` is.
@@ -162,6 +183,21 @@ class Primary final : private FollowerLinkHandler {
   /// Decides which followers are awaited, and starts the sessions that this needs.
   void choose_followers(PartitionId partition);
   void free_redundant_payloads(PartitionId partition);
+  void review_delays(Duration write_delay);
+  /// Runs one round for the partitions whose backup is on `backup_link`, or for all if that is null.
+  void move_partitions(const FollowerLink* backup_link, absl::FunctionRef<bool(PartitionId)> try_move);
+  bool try_leave_backup(PartitionId partition);
+  bool try_leave_this_shard(PartitionId partition);
+  void measure_usual_rates();
+  /// Tries other holders for a stream that lags, because the rate between two machines depends on the pair.
+  void relieve_lag(PartitionId partition, PartitionLag lag, double stream_byte_rate);
+  /// Asks the backup to campaign. The standby becomes its backup unless `keeps_payloads`.
+  bool try_hand_over(PartitionId partition, bool keeps_payloads);
+  /// Whether `replica` answers, and its node may get more work.
+  bool is_usable(const Replica& replica) const;
+  bool may_become_backup(PartitionId partition, const Replica& standby) const;
+  /// Makes the standby the backup. The former backup keeps its payloads, so each of them still has two copies.
+  bool try_exchange_followers(PartitionId partition);
   void measure_followers();
   void probe_replica(PartitionId partition, Replica& replica);
   /// Continues transfers, and then wakes the role.
@@ -182,6 +218,14 @@ class Primary final : private FollowerLinkHandler {
   std::deque<UnsyncedIndex> unsynced_indexes_;
   SessionId next_session_ = 1;
   uint64_t substitution_count_ = 0;
+  uint64_t exchange_count_ = 0;
+  uint64_t tick_count_ = 0;
+  const bool moves_partitions_;
+  FadingDelay write_delay_;
+  Duration shard_delay_{};
+  Slowness slowness_;
+  /// They outlast this shard's terms, because a partition may come back.
+  std::map<PartitionId, MoveBackoff> move_backoffs_;
   /// The role gets on_log_writable as soon as the store is writable.
   bool is_role_awaiting_disk_ = false;
 };

@@ -11,13 +11,14 @@ namespace {
 /// be this shard's own.
 constexpr uint32_t kStallTicks = 3;
 constexpr int kUsualDelayFactor = 4;
-/// It is awaited again when it has made progress for this many ticks. It need not have caught up, which it could not
-/// while this shard's ports lack the capacity for a second copy.
+/// Its stall ends when it has made progress for this many ticks. It need not have caught up, which it could not while
+/// this shard's ports lack the capacity for a second copy.
 constexpr uint32_t kRecoveryTicks = 10;
 
 }  // namespace
 
 void Primary::review_followers(PartitionId partition) {
+  bool has_late_backup = false;
   for (Replica& replica : partitions_[partition].replicas) {
     probe_replica(partition, replica);
     const uint32_t late_tick_count = std::max(replica.probe_tick_count, replica.link->get_overdue_tick_count());
@@ -30,8 +31,13 @@ void Primary::review_followers(PartitionId partition) {
     if (replica.link->has_disk_failed() || stuck_tick_count >= stall_tick_count) {
       replica.is_stalled = true;
     } else if (replica.progress_tick_count >= kRecoveryTicks) {
-      replica.is_stalled = false;
+      has_late_backup |= std::exchange(replica.is_stalled, false) && !replica.is_standby &&
+                         late_tick_count >= kStallTicks + replica.link->get_base_delay() / kTickInterval;
     }
+  }
+  // Commits would wait for its backlog, so its substitute stays.
+  if (has_late_backup) {
+    try_exchange_followers(partition);
   }
   choose_followers(partition);
   free_redundant_payloads(partition);

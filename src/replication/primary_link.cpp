@@ -155,8 +155,11 @@ void PrimaryLink::acknowledge_when_durable(const Acknowledgment& acknowledgment)
 
 void PrimaryLink::send_update() {
   const FollowerSpace space{store_.get_segments().has_write_failed() ? 0 : store_.get_limit_bytes(),
-                            store_.get_used_bytes(), received_charge_bytes_, received_run_count_,
-                            handler_.get_highest_claim()};
+                            store_.get_used_bytes(),
+                            received_charge_bytes_,
+                            received_run_count_,
+                            handler_.get_highest_claim(),
+                            handler_.get_shard_delay()};
   if (space == update_.space && update_.missing.empty() && update_.acknowledgments.empty() &&
       update_.rejections.empty() && update_.confirmed_terms.empty() && update_.promises.empty() &&
       update_.refusals.empty()) {
@@ -213,6 +216,9 @@ void PrimaryLink::on_message(MessageType type, ByteView body) {
     }
     for (const Prepare& prepare : update.prepares) {
       handler_.on_prepare(*this, prepare);
+    }
+    for (const Handover& handover : update.handovers) {
+      handler_.on_handover(*this, handover);
     }
     for (const SessionIndex& position : update.redundant_payloads) {
       handler_.on_redundant_payloads(*this, position);

@@ -43,6 +43,7 @@ class PrimaryLinkHandler {
   virtual void on_manifest(PrimaryLink& link, Manifest manifest) = 0;
   virtual void on_commit(PrimaryLink& link, const SessionIndex& position) = 0;
   virtual void on_prepare(PrimaryLink& link, const Prepare& prepare) = 0;
+  virtual void on_handover(PrimaryLink& link, const Handover& handover) = 0;
   virtual bool is_promised_term(PartitionId partition, uint32_t term) const = 0;
   virtual void on_entry(PrimaryLink& link, const ReceivedEntry& entry) = 0;
   virtual void on_redundant_payloads(PrimaryLink& link, const SessionIndex& position) = 0;
@@ -50,6 +51,7 @@ class PrimaryLinkHandler {
   virtual void on_claims(PrimaryLink& link, const CopyClaims& request) = 0;
   virtual void set_space_claim(ShardId primary, const SpaceClaim& claim) = 0;
   virtual SpaceClaim get_highest_claim() const = 0;
+  virtual Duration get_shard_delay() const = 0;
   /// The callee destroys the link.
   virtual void on_link_lost(PrimaryLink& link) = 0;
 };

@@ -45,11 +45,12 @@ Duration Primary::get_follower_delay() const {
   return delays.empty() ? Duration::zero() : compute_lower_median(std::move(delays));
 }
 
-void Primary::report_lag(PartitionId partition, PartitionLag lag) {
+void Primary::report_lag(PartitionId partition, PartitionLag lag, double stream_byte_rate) {
   auto& entry = lags_[partition];
   if (lag != PartitionLag::kLongTransfer || entry.first == PartitionLag::kNone || entry.first == lag) {
     entry = {lag, context_.loop.get_time()};
   }
+  relieve_lag(partition, entry.first, stream_byte_rate);
 }
 
 void Primary::add_to_report(LogReport& report) const {

@@ -83,6 +83,8 @@ class LogHandler {
   virtual void on_partition_acquired(PartitionId partition) = 0;
   /// The callee destroys its writers and reads of the partition. Not called if only the backups change.
   virtual void on_partition_lost(PartitionId partition) = 0;
+  /// Whether a new primary would discard much work.
+  virtual bool has_backlog(PartitionId /*partition*/) const { return false; }
   /// ReplicatedLog::get_primary_hint may have changed for any partition, without a new map.
   virtual void on_primary_changed() {}
   /// Loads the state that on_committed needs for an entry with `key`; see base/prefetch.h.
@@ -162,8 +164,8 @@ class ReplicatedLog {
   /// Waits for room in the read reserve. Many small reads may be outstanding; they are batched.
   virtual std::unique_ptr<PendingRead> read(PartitionId partition, EntryIndex index, uint64_t offset, size_t max_size,
                                             ReadHandler handler) = 0;
-  /// Tells the controller, which may then try other holders. Repeat it while the lag lasts.
-  virtual void report_lag(PartitionId /*partition*/, PartitionLag /*lag*/) {}
+  /// The log then tries the other holders, and tells the controller. Repeat it while the lag lasts.
+  virtual void report_lag(PartitionId /*partition*/, PartitionLag /*lag*/, double /*stream_byte_rate*/) {}
 
   /// The space that SpaceClass::kData may fill.
   virtual uint64_t get_capacity_bytes() const = 0;

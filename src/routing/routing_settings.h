@@ -11,10 +11,13 @@ struct RoutingSettings {
   NodePolicy node_policy = NodePolicy::kBoundedLoad;
   /// False is a baseline in which replay and backfill compete equally with live traffic; see journal/recovery.md.
   bool is_recovery_paced = true;
+  /// False is a baseline in which a slow primary or backup keeps its partitions; see journal/handovers.md.
+  bool has_handovers = true;
 
   void visit_settings(SettingVisitor& visitor) {
     visitor.visit_enum("routing.node_policy", node_policy, {"bounded_load", "two_choices", "static_hash"});
     visitor.visit("recovery.pacing", is_recovery_paced);
+    visitor.visit("routing.handovers", has_handovers);
   }
 };
 

@@ -136,8 +136,8 @@ TEST_F(StandbyTest, ReportThatEndsAMoveDoesNotUnlistTheFormerBackup) {
 TEST_F(StandbyTest, MapNamesTheWinnerOfTheHighestTermOfItsEpoch) {
   start_one_partition(3);
   const uint32_t epoch = partitions[0].epoch;
-  reports[1][0].won_elections = {{0, epoch + 9}};
-  reports[2][0].won_elections = {{0, epoch + 18}};
+  reports[1][0].leadership_changes = {{0, epoch + 9}};
+  reports[2][0].leadership_changes = {{0, epoch + 18}};
   repair();
   EXPECT_THAT(list_nodes(partitions[0].list_holders()), ElementsAre(2, 1, 0));
   EXPECT_FALSE(partitions[0].is_appointed);

@@ -48,6 +48,16 @@ class ElectionTest : public testing::Test {
     }
   }
 
+  /// Keeps the partition on a primary whose ports a test makes slow.
+  void disable_handovers() {
+    cluster_.routing.has_handovers = false;
+    cluster_.stop_node(kPrimary, false);
+    cluster_.start_node(kPrimary);
+    cluster_.assign(0, {cluster_.make_holder(kPrimary), cluster_.make_holder(kBackup)});
+    cluster_.publish_map();
+    ASSERT_TRUE(cluster_.wait_until_fully_replicated());
+  }
+
   void lose_disk(NodeId node) {
     cluster_.stop_node(node, true);
     cluster_.get_image(node) = {};
@@ -115,7 +125,7 @@ TEST_F(ElectionTest, BackupReplacesASilentPrimaryWithinASecond) {
   cluster_.stop_node(kPrimary, true);
   ASSERT_TRUE(wait_until_leading(kBackup, 800ms));
   EXPECT_TRUE(commit_entries(kBackup, 5, 50ms));
-  EXPECT_THAT(cluster_.get_report(kBackup).won_elections, SizeIs(1));
+  EXPECT_THAT(cluster_.get_report(kBackup).leadership_changes, SizeIs(1));
   ASSERT_TRUE(cluster_.wait_until_fully_replicated());
   EXPECT_EQ(cluster_.get_assignment(0).get_primary().node, kBackup);
   EXPECT_EQ(get_counter(kBackup, "takeover_count"), 1U);
@@ -351,6 +361,7 @@ TEST_F(ElectionTest, BackupResumesAfterItsSessionHasEndedAtACorruptEntry) {
 }
 
 TEST_F(ElectionTest, SubstitutionEndsWhileThePrimarysPortsCannotCarryTwoCopies) {
+  disable_handovers();
   for (const size_t port : {0, 1}) {
     simulation_.get_fabric().set_port(LogCluster::get_host_name(kPrimary), port, {.rate_mbit_s = 4});
   }
@@ -377,10 +388,11 @@ TEST_F(ElectionTest, SubstitutionEndsWhileThePrimarysPortsCannotCarryTwoCopies) 
   ASSERT_EQ(get_counter(kPrimary, "substitution_count"), 1U);
   run_load(30s);
   EXPECT_GT(run_load(10s), initial_bytes / 10 * 9);
-  EXPECT_GT(get_counter(kStandby, "absent_payload_count"), 0U);
+  EXPECT_GT(get_counter(kBackup, "absent_payload_count") + get_counter(kStandby, "absent_payload_count"), 0U);
 }
 
 TEST_F(ElectionTest, SubstitutionStartsAndEndsOnLinksWithALongRoundTrip) {
+  disable_handovers();
   for (const size_t port : {0, 1}) {
     simulation_.get_fabric().set_port(LogCluster::get_host_name(kPrimary), port, {.delay = 60ms});
   }

@@ -53,7 +53,7 @@ void LogCluster::start_node(NodeId node) {
   deliver_map(node);
   LogProcess& started = get_process(node);
   started.log->start({process, started.pool, started.transport, started.map, {node, 0}, info.incarnation},
-                     &ClusterMap::ingress_partitions, {});
+                     &ClusterMap::ingress_partitions, routing);
   started.client.emplace(process, started.pool, *started.log, model_);
 }
 

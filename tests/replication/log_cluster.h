@@ -101,6 +101,9 @@ class LogCluster {
   /// Waits until the clients are idle and all their finished entries are committed.
   bool wait_until_committed(Duration timeout = 30s);
 
+  /// For the nodes that start from now on.
+  RoutingSettings routing;
+
  private:
   struct Node {
     DiskImage image;

@@ -35,6 +35,7 @@ class FaultSchedule {
           cluster_.run_controller();
         }
         restart_nodes(30);
+        report_lags();
         for (size_t partition = 0; partition < kPartitionCount; ++partition) {
           EXPECT_NE(cluster_.get_assignment(partition).state, PartitionState::kLost) << "partition " << partition;
         }
@@ -75,7 +76,7 @@ class FaultSchedule {
     if (!cluster_.is_running(node)) {
       return;
     }
-    switch (draw(19)) {
+    switch (draw(25)) {
       case 0:
         cluster_.stop_node(node, draw(2) == 0);
         break;
@@ -114,8 +115,24 @@ class FaultSchedule {
       case 15:
         controller_return_time_ = simulation_.get_time() + Duration(draw(4'000'000'000));
         break;
-      default:
+      case 16:
+      case 17:
+      case 18:
         change_holders(draw(kPartitionCount), node);
+        break;
+      default:
+        lags_[draw(kPartitionCount)] = draw(2) == 0 ? PartitionLag::kInput : PartitionLag::kReplication;
+    }
+  }
+
+  /// Makes the primaries hand their partitions over, or exchange their backups and standbys.
+  void report_lags() {
+    for (const auto& [partition, lag] : lags_) {
+      for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+        if (cluster_.is_running(node) && cluster_.get_client(node).get_partitions().contains(partition)) {
+          cluster_.get_process(node).log->report_lag(partition, lag, INFINITY);
+        }
+      }
     }
   }
 
@@ -284,6 +301,7 @@ class FaultSchedule {
   Simulation& simulation_ = cluster_.get_simulation();
   const uint64_t release_percent_;
   std::map<NodeId, DiskImage> old_images_;
+  std::map<PartitionId, PartitionLag> lags_;
   bool has_failed_disk_ = false;
   TimePoint controller_return_time_;
   /// The pauses and network partitions that have not ended.

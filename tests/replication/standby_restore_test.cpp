@@ -161,7 +161,7 @@ TEST_F(StandbyRestoreTest, KnownIssueFullStandbyWithALaterTermLetsTheBackupResto
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_until_acquired()), "acquired");
 }
 
-TEST_F(StandbyRestoreTest, KnownIssueBacklogOfASlowBackupDelaysNoCommit) {
+TEST_F(StandbyRestoreTest, BacklogOfASlowBackupDelaysNoCommit) {
   cluster_.get_process(kBackup).process.pause();
   commit_entries(0, 40);
   for (const size_t port : {0, 1}) {
@@ -172,7 +172,7 @@ TEST_F(StandbyRestoreTest, KnownIssueBacklogOfASlowBackupDelaysNoCommit) {
   const uint64_t committed_count = model_.committed_count;
   ASSERT_TRUE(cluster_.get_client(kPrimary).write_entry(0, {.payload_bytes = 100}));
   const auto is_committed = [&] { return model_.committed_count > committed_count; };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulation_.run_until(is_committed, 10s)), "is_committed");
+  EXPECT_TRUE(simulation_.run_until(is_committed, 100ms));
 }
 
 }  // namespace

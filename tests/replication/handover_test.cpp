@@ -1,0 +1,141 @@
+// Three holders of which one becomes slow, under a steady load and without a controller, unless a test runs it.
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include "tests/replication/log_cluster.h"
+
+namespace eagerpipe {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr NodeId kPrimary = 0;
+constexpr NodeId kBackup = 1;
+constexpr NodeId kStandby = 2;
+
+class HandoverTest : public testing::Test {
+ protected:
+  void TearDown() override { EXPECT_EQ(model_.failed_read_count, 0U); }
+
+  uint64_t count_events(const char* name) {
+    uint64_t count = 0;
+    for (const NodeId node : {kPrimary, kBackup, kStandby}) {
+      count += cluster_.get_process(node).log->get_status()[name].get<uint64_t>();
+    }
+    return count;
+  }
+
+  NodeId find_primary() {
+    for (const NodeId node : {kPrimary, kBackup, kStandby}) {
+      if (cluster_.get_client(node).get_partitions().contains(0)) {
+        return node;
+      }
+    }
+    return kNoNode;
+  }
+
+  std::vector<NodeId> list_holders() const {
+    std::vector<NodeId> nodes;
+    for (const Holder& holder : cluster_.get_assignment(0).list_holders()) {
+      nodes.push_back(holder.shard.node);
+    }
+    return nodes;
+  }
+
+  void set_write_latency(NodeId node, Duration latency) { cluster_.get_process(node).disk.set_faults({latency}); }
+
+  /// Writes an entry every 20 ms at whichever node leads.
+  void run_load(Duration duration, bool has_controller = false) {
+    for (const TimePoint end_time = simulation_.get_time() + duration; simulation_.get_time() < end_time;) {
+      if (const NodeId primary = find_primary(); primary != kNoNode) {
+        cluster_.get_client(primary).write_entry(0, {0, entry_bytes_, EntryPlan::Releases::kEarlierEntries});
+        if (is_lagging_) {
+          cluster_.get_process(primary).log->report_lag(0, PartitionLag::kInput, INFINITY);
+        }
+      }
+      simulation_.run_for(20ms);
+      if (has_controller) {
+        cluster_.run_controller();
+      }
+    }
+  }
+
+  bool commits_within(Duration timeout) {
+    EXPECT_TRUE(cluster_.wait_until_committed());
+    const uint64_t committed_count = model_.committed_count;
+    EXPECT_TRUE(cluster_.get_client(find_primary()).write_entry(0, {.payload_bytes = 100}));
+    return simulation_.run_until([&] { return model_.committed_count > committed_count; }, timeout);
+  }
+
+  bool is_lagging_ = false;
+  size_t entry_bytes_ = 10'000;
+  LogCluster cluster_{1, 3, 1, LogSettings::kMinShardLimitBytes, 3};
+  Simulation& simulation_ = cluster_.get_simulation();
+  LogModel& model_ = cluster_.get_model();
+};
+
+TEST_F(HandoverTest, StandbyReplacesASlowBackup) {
+  set_write_latency(kBackup, 80ms);
+  run_load(3s);
+  EXPECT_EQ(find_primary(), kPrimary);
+  EXPECT_TRUE(commits_within(20ms));
+  run_load(100ms, true);
+  EXPECT_THAT(list_holders(), ElementsAre(kPrimary, kStandby, kBackup));
+  EXPECT_TRUE(cluster_.get_assignment(0).has_complete_backup());
+}
+
+TEST_F(HandoverTest, SlowPrimaryHandsOverAndBecomesTheStandby) {
+  set_write_latency(kPrimary, 80ms);
+  run_load(3s);
+  EXPECT_EQ(find_primary(), kBackup);
+  EXPECT_TRUE(commits_within(20ms));
+  run_load(20s, true);
+  EXPECT_THAT(list_holders(), ElementsAre(kBackup, kStandby, kPrimary));
+  EXPECT_EQ(count_events("handover_count"), 1U);
+  EXPECT_EQ(count_events("takeover_count"), 0U);
+}
+
+TEST_F(HandoverTest, LaggingStreamTriesEachHolderAndThenEverLessOften) {
+  std::set<NodeId> primaries;
+  run_load(2s, true);
+  is_lagging_ = true;
+  for (int second = 0; second < 120; ++second) {
+    run_load(1s, true);
+    primaries.insert(find_primary());
+    EXPECT_TRUE(second < 5 || primaries.size() >= 3);
+  }
+  EXPECT_LE(count_events("handover_count"), 18U);
+}
+
+TEST_F(HandoverTest, StreamThatCatchesUpStaysUnlessItsRateHasRisen) {
+  run_load(10s, true);
+  entry_bytes_ *= 2;
+  run_load(1s, true);
+  is_lagging_ = true;
+  run_load(5s, true);
+  EXPECT_EQ(count_events("handover_count"), 0U);
+  run_load(5s, true);
+  EXPECT_GT(count_events("handover_count"), 0U);
+}
+
+TEST_F(HandoverTest, ShortSlownessMovesNothing) {
+  for (int round = 0; round < 10; ++round) {
+    const NodeId node = round % 2 == 0 ? kPrimary : kBackup;
+    set_write_latency(node, 80ms);
+    run_load(600ms);
+    set_write_latency(node, 0s);
+    run_load(2s);
+  }
+  EXPECT_EQ(count_events("handover_count") + count_events("backup_exchange_count"), 0U);
+}
+
+TEST_F(HandoverTest, EquallySlowHoldersKeepTheirDuties) {
+  for (const NodeId node : {kPrimary, kBackup, kStandby}) {
+    set_write_latency(node, 80ms);
+  }
+  run_load(60s, true);
+  EXPECT_EQ(count_events("handover_count") + count_events("backup_exchange_count"), 0U);
+}
+
+}  // namespace
+}  // namespace eagerpipe
