@@ -470,6 +470,12 @@ class Repair {
                                      position->last_index >= winner_position.committed_index;
         holder.state = may_be_complete ? HolderState::kUnverified : HolderState::kBackfilling;
       }
+      for (const auto& [copy_shard, position] : copies) {
+        if (position != nullptr && position->epoch >= partition.history_epoch) {
+          partition.min_last_index =
+              std::max(partition.min_last_index, std::min(position->committed_index, winner_position.last_index));
+        }
+      }
       partition.holders[winner].state = HolderState::kComplete;
       partition.index_offset = std::max(partition.index_offset, get_clock_offset(partition, view_));
       move_to_front(partition, winner);

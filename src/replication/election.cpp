@@ -82,6 +82,7 @@ void Election::apply_assignment(PartitionId partition, bool may_vote) {
     if (copy.header.gap.is_empty() && !find_needed_absent_entry(copy) && state.promised_term <= assignment.epoch) {
       promise_term(partition, assignment.epoch, context_.id);
       state.has_primary = true;
+      apply_known_commits(partition, assignment.min_last_index);
       primary_.start_term(partition, assignment.epoch, {}, {});
     } else {
       primary_.stop_leading(partition);

@@ -120,6 +120,8 @@ class Election final : public VoteHandler, public PromiseHandler {
     std::vector<Voter> voters;
     /// The primary whose silence has caused this candidacy, if any.
     ShardId silent_shard;
+    /// The highest that a witness or the map knows.
+    EntryIndex committed_index = 0;
     /// The one that has caused it, if any.
     std::optional<Handover> request;
     /// The ticks since the phase began or last made progress, and the copy's end position and offers then.
@@ -184,6 +186,9 @@ class Election final : public VoteHandler, public PromiseHandler {
   /// Returns the handler with which an adoption or a merge says that it has ended.
   std::function<void()> create_end_handler(PartitionId partition, const Candidacy& candidacy);
   void continue_candidacies();
+  /// A follower that has applied a release which its new primary has not would fetch the released entries again. Until
+  /// it has them, its copy has a gap, and lacks the releasing entry too if that has released itself.
+  void apply_known_commits(PartitionId partition, EntryIndex committed_index);
   void win_election(PartitionId partition);
   void block_election(PartitionId partition, std::string_view reason);
   void watch_candidacy(PartitionId partition, Candidacy& candidacy);

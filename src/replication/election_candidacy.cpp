@@ -206,6 +206,7 @@ void Election::adopt_latest_copy(PartitionId partition, Candidacy& candidacy) {
       committed_index = std::max(committed_index, is_of_history ? voter.promise->committed_index : 0);
     }
   }
+  candidacy.committed_index = committed_index;
   const Promise& latest = source != nullptr ? *source->promise : own;
   if (primary_.is_leading(partition) && source == nullptr && own.last_index >= committed_index) {
     return win_election(partition);
@@ -277,7 +278,15 @@ void Election::continue_candidacies() {
   }
 }
 
+void Election::apply_known_commits(PartitionId partition, EntryIndex committed_index) {
+  if (!primary_.is_leading(partition)) {
+    store_.commit(partition, std::min(committed_index, store_.get_partition(partition).header.last_index),
+                  [](const Entry& /*entry*/) {});
+  }
+}
+
 void Election::win_election(PartitionId partition) {
+  const EntryIndex committed_index = candidacies_.at(partition).committed_index;
   Partition& state = partitions_[partition];
   const ShardId silent_shard = candidacies_.at(partition).silent_shard;
   const std::optional<Handover> request = candidacies_.at(partition).request;
@@ -289,6 +298,7 @@ void Election::win_election(PartitionId partition) {
     (state.has_won_handover ? handover_count_ : takeover_count_) += is_first_holder(partition) ? 0 : 1;
     state.has_primary = true;
     state.silent_tick_count = state.leaderless_tick_count = 0;
+    apply_known_commits(partition, committed_index);
     primary_.start_term(partition, state.promised_term, silent_shard, request);
   }
 }

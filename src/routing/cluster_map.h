@@ -140,8 +140,8 @@ struct PartitionInfo {
   /// The Branch::id of the last start from disks, and of the branch that it continues (I15).
   uint32_t branch_id = 0;
   uint32_t parent_branch_id = 0;
-  /// A committed index of `history`, which the leader knew when the partition last stopped. Disks that end below it are
-  /// old, even if they have the right epoch (I7).
+  /// A committed index of `history`, which the leader knew when the partition last stopped or started. Disks that end
+  /// below it are old, even if they have the right epoch (I7).
   uint64_t min_last_index = 0;
   /// The holders that get every descriptor, but payloads only while the backup is stalled. Their state is not used.
   Holders standbys;

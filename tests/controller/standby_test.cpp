@@ -158,6 +158,19 @@ TEST_F(StandbyTest, BlockedElectionLeadsToAComparisonThatPrefersTheCopyWithPaylo
   EXPECT_EQ(partitions[0].holders[0].shard.node, 0);
 }
 
+TEST_F(StandbyTest, AppointedPrimaryLearnsTheHighestCommittedIndexOfAnyCopy) {
+  start_one_partition(3);
+  reports[0][0].blocked_elections = {{0, partitions[0].epoch}};
+  repair();
+  for (const NodeId node : {0, 1, 2}) {
+    report_position(node, 7, node == 2 ? 7 : 0);
+    reports[node][0].positions.back().committed_index = node == 2 ? 7 : 5;
+  }
+  repair();
+  ASSERT_TRUE(partitions[0].is_appointed);
+  EXPECT_EQ(partitions[0].min_last_index, 7U);
+}
+
 TEST_F(StandbyTest, ComparisonWaitsForASilentStandbyBesideARestartedHolder) {
   start_one_partition(3);
   restart_node(0);

@@ -96,14 +96,13 @@ TEST_F(HandoverTest, SlowPrimaryHandsOverAndBecomesTheStandby) {
 }
 
 TEST_F(HandoverTest, LaggingStreamTriesEachHolderAndThenEverLessOften) {
-  std::set<NodeId> primaries;
   run_load(2s, true);
   is_lagging_ = true;
-  for (int second = 0; second < 120; ++second) {
-    run_load(1s, true);
-    primaries.insert(find_primary());
-    EXPECT_TRUE(second < 5 || primaries.size() >= 3);
+  run_load(3s, true);
+  for (const NodeId node : {kBackup, kStandby}) {
+    EXPECT_EQ(cluster_.get_process(node).log->get_status()["handover_count"], 1) << "node " << node;
   }
+  run_load(120s, true);
   EXPECT_LE(count_events("handover_count"), 18U);
 }
 
