@@ -169,6 +169,10 @@ void LogStore::discard_payload(const EntryPointer& entry) {
 void LogStore::drop_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index) {
   EAGERPIPE_CHECK(partition < partitions_.size());
   PartitionCopy& copy = partitions_[partition];
+  // A dropped entry releases nothing at the next start, unless the log shows before that it had committed.
+  if (copy.logged_header.committed_index < copy.header.committed_index) {
+    write_partition_record(partition);
+  }
   copy.remove_range(first_index, end_index, [this](EntryPointer entry) { discard_entry(std::move(entry)); });
   segments_.append_record(LogRecordType::kDrop, {view_object(DropRecord{first_index, end_index, partition})});
   copy.end_position = segments_.get_end_position();

@@ -152,7 +152,9 @@ void RecordReplayer::set_header(ByteView body, LogPosition position) {
 
 void RecordReplayer::drop_entries(const DropRecord& drop) {
   const auto id = static_cast<PartitionId>(drop.partition);
-  get_partition(id).remove_range(drop.first_index, drop.end_index, ignore_entry);
+  PartitionCopy& partition = get_partition(id);
+  apply_logged_commit(id);
+  partition.remove_range(drop.first_index, drop.end_index, ignore_entry);
   // A dropped entry releases nothing.
   PartitionCopy::Entries& releasing_entries = releasing_entries_[id];
   releasing_entries.erase(releasing_entries.lower_bound(drop.first_index),
