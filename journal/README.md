@@ -75,6 +75,7 @@ identifier by which other notes cite it.
 - [Flow identity, doubtful segments and wrong timestamps](flow-identity-and-time.md)
 - [Wrong results on ordinary capture setups](wrong-results.md)
 - [Protocol decoding and the result writer](protocol-decoding.md)
+- [Events of TLS servers, DHCP, Kerberos, SMB, SMTP, FTP, RDP and files](protocol-events.md)
 - [Pairing HTTP messages under packet loss](http-pairing.md)
 - [What reassembly forwards](payload-forwarding.md)
 - [Payload hashing](payload-hashing.md)

@@ -63,7 +63,7 @@ struct CustomEventRecord {
 };
 
 /// Adds a result line whose member `event_type` is `json_object`. `event_type` has lowercase letters, digits and
-/// underscores, and is no built-in event type or member of a line. `flow` may be null.
+/// underscores, and is no member of a line and no built-in event type up to `anomaly`. `flow` may be null.
 inline void write_custom_event(StageOutput& output, int64_t time_ns, const FlowIdentity* flow,
                                std::string_view event_type, std::string_view json_object) {
   const CustomEventRecord record{time_ns, static_cast<uint32_t>(event_type.size()), flow != nullptr ? 1U : 0U,

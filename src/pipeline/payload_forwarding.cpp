@@ -30,6 +30,15 @@ void set_default_forwarding(StageSpec& stage, const json& value) {
   }
 }
 
+bool hashes_http_files(const StageSpec& stage) {
+  if (stage.type != kDecode) {
+    return false;
+  }
+  const json settings = json::parse(stage.settings_json, nullptr, false);
+  const json protocols = settings.is_object() ? settings.value("file_protocols", json()) : json();
+  return std::find(protocols.begin(), protocols.end(), "http") != protocols.end();
+}
+
 /// The plugins that get the payload records of the stage with index `stage_index`.
 std::vector<std::string> list_payload_readers(const PipelineSpec& pipeline, size_t stage_index) {
   std::vector<std::string> paths;
@@ -98,6 +107,15 @@ StageSpec resolve_stage_spec(const PipelineSpec& pipeline, size_t stage_index) {
   StageSpec stage = pipeline.stages[stage_index];
   if (stage.type == kReassembly && !list_payload_readers(pipeline, stage_index).empty()) {
     set_default_forwarding(stage, "all");
+  }
+  // "decodable" includes whatever `decode` is set to read.
+  if (const json forwarding = get_forwarding(stage); stage.type == kReassembly &&
+                                                     (forwarding.is_null() || forwarding == "decodable") &&
+                                                     std::ranges::any_of(pipeline.stages, hashes_http_files)) {
+    if (json settings = json::parse(stage.settings_json, nullptr, false); settings.is_object()) {
+      settings[kSetting] = "files";
+      stage.settings_json = settings.dump();
+    }
   }
   return stage;
 }

@@ -153,11 +153,15 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
 
   void write_event(const EventRecord& event, ByteView fields, StageOutput& output) {
     // Flows have their own record type, and their rules need features.
-    if (event.event_type <= EventType::kFlowUpdate || event.event_type > EventType::kAnomaly) {
+    if (event.event_type <= EventType::kFlowUpdate || static_cast<size_t>(event.event_type) >= kEventTypeNames.size()) {
       return;
     }
     const std::string_view name = get_enumerator_name(kEventTypeNames, event.event_type);
-    write_field_object(name, fields, begin_flow_line(event.time_ns, name, event.identity));
+    JsonWriter& json = begin_flow_line(event.time_ns, name, event.identity);
+    if (event.event_type == EventType::kFileInfo) {
+      write_app_protocol(event.app_protocol, json);
+    }
+    write_field_objects(event.event_type, fields, json);
     end_line(output);
     const RuleInput input{.identity = event.identity,
                           .app_protocol = event.app_protocol,

@@ -12,10 +12,6 @@ constexpr auto kStateNames = std::to_array<std::string_view>({"new", "establishe
 constexpr auto kReasonNames =
     std::to_array<std::string_view>({"unknown", "timeout", "forced", "shutdown", "tcp_reuse"});
 
-void write_app_protocol(AppProtocol protocol, JsonWriter& json) {
-  json.write_key("app_proto").write_name(get_enumerator_name(kAppProtocolNames, protocol));
-}
-
 void write_flow_object(const DecodedFlowRecord& flow, JsonWriter& json) {
   const FlowCounters& counters = flow.summary.counters;
   json.write_key("flow").begin_object();
@@ -72,7 +68,9 @@ void write_rule_value(const AlertRule& rule, const RuleAttribute& attribute, con
     is_count ? json.write_integer(static_cast<uint64_t>(*number)) : json.write_float(static_cast<float>(*number));
   } else if (const auto* const text = std::get_if<std::string_view>(&value)) {
     const bool is_url = attribute.get_format() == RuleAttribute::Format::kUrl;
-    json.write_text(is_url ? get_matched_part(rule, attribute, *text) : *text);
+    attribute.get_format() == RuleAttribute::Format::kBoolean
+        ? json.write_boolean(*text == "true")
+        : json.write_text(is_url ? get_matched_part(rule, attribute, *text) : *text);
   } else if (const auto* const address = std::get_if<ByteView>(&value)) {
     json.write_address(*address);
   } else {
@@ -80,7 +78,52 @@ void write_rule_value(const AlertRule& rule, const RuleAttribute& attribute, con
   }
 }
 
+struct FieldPath {
+  /// The nested objects that have the field, outermost first.
+  std::vector<std::string_view> objects;
+  std::string_view key;
+  /// Equal for fields with equal `objects`.
+  size_t object_id = 0;
+};
+
+std::array<FieldPath, kFields.size()> make_field_paths() {
+  std::array<FieldPath, kFields.size()> paths;
+  for (size_t index = 0; index < paths.size(); ++index) {
+    FieldPath& path = paths[index];
+    path = {.objects = {get_object_name(kFields[index])}, .key = kFields[index].name};
+    for (size_t dot = 0; (dot = path.key.find('.')) != std::string_view::npos; path.key.remove_prefix(dot + 1)) {
+      path.objects.push_back(path.key.substr(0, dot));
+    }
+    path.object_id = std::ranges::find(paths, path.objects, &FieldPath::objects) - paths.begin();
+  }
+  return paths;
+}
+
+void write_field_value(FieldKind kind, const Field& field, JsonWriter& json) {
+  switch (kind) {
+    case FieldKind::kText:
+      json.write_text(field.value);
+      break;
+    case FieldKind::kInteger:
+      json.write_integer(field.get_integer64());
+      break;
+    case FieldKind::kJson:
+      json.write_json(field.value);
+      break;
+    case FieldKind::kBoolean:
+      json.write_boolean(field.value == "true");
+      break;
+    case FieldKind::kAddress:
+      field.value.size() == 4 ? json.write_address(to_bytes(field.value)) : json.write_json("null");
+      break;
+  }
+}
+
 }  // namespace
+
+void write_app_protocol(AppProtocol protocol, JsonWriter& json) {
+  json.write_key("app_proto").write_name(get_enumerator_name(kAppProtocolNames, protocol));
+}
 
 void write_flow_members(const FlowFeaturesRecord& record, const Classification& classification, JsonWriter& json) {
   write_app_protocol(record.flow.app_protocol, json);
@@ -107,46 +150,34 @@ void write_flow_members(const FlowFeaturesRecord& record, const Classification& 
   json.end_object();
 }
 
-void write_field_object(std::string_view event_type, ByteView fields, JsonWriter& json) {
-  // The nested object and the key of each FieldId.
-  static constexpr auto kPaths = [] {
-    std::array<std::pair<std::string_view, std::string_view>, kFields.size()> paths;
-    std::ranges::transform(kFields, paths.begin(), [](const FieldInfo& field) {
-      const size_t key_offset = field.name.find('.') + 1;
-      return std::pair(field.name.substr(0, std::max<size_t>(key_offset, 1) - 1), field.name.substr(key_offset));
-    });
-    return paths;
-  }();
-
-  json.write_key(event_type).begin_object();
-  std::string_view open_object;
-  const auto enter_object = [&](std::string_view object) {
-    if (object != open_object && !open_object.empty()) {
-      json.end_object();
+void write_field_objects(EventType event_type, ByteView fields, JsonWriter& json) {
+  static const std::array<FieldPath, kFields.size()> kPaths = make_field_paths();
+  const std::string_view own_name = get_enumerator_name(kEventTypeNames, event_type);
+  const FieldPath* open_path = nullptr;
+  const auto enter_objects = [&](const FieldPath& path) {
+    size_t depth = 0;
+    if (open_path != nullptr) {
+      depth = std::ranges::mismatch(open_path->objects, path.objects).in1 - open_path->objects.begin();
+      for (size_t count = open_path->objects.size() - depth; count > 0; --count) {
+        json.end_object();
+      }
     }
-    if (object != open_object && !object.empty()) {
-      json.write_key(object).begin_object();
+    for (; depth < path.objects.size(); ++depth) {
+      json.write_key(depth == 0 && event_type == EventType::kQuic ? own_name : path.objects[depth]).begin_object();
     }
-    open_object = object;
+    open_path = &path;
   };
   while (const std::optional<Field> field = take_field(fields)) {
     const auto index = static_cast<size_t>(field->id);
-    enter_object(kPaths[index].first);
-    json.write_key(kPaths[index].second);
-    switch (kFields[index].kind) {
-      case FieldKind::kText:
-        json.write_text(field->value);
-        break;
-      case FieldKind::kInteger:
-        json.write_integer(field->get_integer());
-        break;
-      case FieldKind::kJson:
-        json.write_json(field->value);
-        break;
+    if (open_path == nullptr || open_path->object_id != kPaths[index].object_id) {
+      enter_objects(kPaths[index]);
     }
+    write_field_value(kFields[index].kind, *field, json.write_key(kPaths[index].key));
   }
-  enter_object({});
-  json.end_object();
+  if (open_path == nullptr) {
+    json.write_key(own_name).write_json("{}");
+  }
+  enter_objects({});
 }
 
 bool is_valid_custom_event(std::string_view event_type, std::string_view json_object) {
@@ -154,8 +185,10 @@ bool is_valid_custom_event(std::string_view event_type, std::string_view json_ob
       {"",           "alert",     "chunk",       "error",     "timestamp", "event_type",    "tenant", "stream_name",
        "generation", "sequence",  "event_index", "flow_id",   "vlan",      "encapsulation", "src_ip", "src_port",
        "dest_ip",    "dest_port", "proto",       "icmp_type", "icmp_code", "community_id"});
+  // A plugin for a release without the later event types may have added one of them itself.
+  const auto reserved_types = std::span(kEventTypeNames).first(static_cast<size_t>(EventType::kAnomaly) + 1);
   return event_type.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == std::string_view::npos &&
-         std::ranges::count(kEventTypeNames, event_type) + std::ranges::count(kOtherReservedNames, event_type) == 0 &&
+         std::ranges::count(reserved_types, event_type) + std::ranges::count(kOtherReservedNames, event_type) == 0 &&
          json_object.starts_with('{') &&
          std::ranges::none_of(to_bytes(json_object), [](uint8_t byte) { return byte < ' '; }) &&
          is_storable_json(json_object);

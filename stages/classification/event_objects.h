@@ -13,10 +13,12 @@ struct Classification {
   std::optional<std::string_view> rule_label;
 };
 
+void write_app_protocol(AppProtocol protocol, JsonWriter& json);
+
 void write_flow_members(const FlowFeaturesRecord& record, const Classification& classification, JsonWriter& json);
 
-/// Writes the object named `event_type` from an EventRecord's fields.
-void write_field_object(std::string_view event_type, ByteView fields, JsonWriter& json);
+/// Writes the objects that an EventRecord's fields belong to. The fields of one object must be adjacent.
+void write_field_objects(EventType event_type, ByteView fields, JsonWriter& json);
 
 /// Whether a plugin's event gives a valid line that cannot be taken for a built-in event.
 bool is_valid_custom_event(std::string_view event_type, std::string_view json_object);

@@ -47,8 +47,39 @@ RuleValue get_field(const RuleInput& input, size_t index) {
   if (!field) {
     return {};
   }
-  return kFields[index].kind == FieldKind::kInteger ? RuleValue(static_cast<double>(field->get_integer()))
-                                                    : field->value;
+  switch (kFields[index].kind) {
+    case FieldKind::kInteger:
+      return static_cast<double>(field->get_integer64());
+    case FieldKind::kAddress:
+      return field->value.size() == 4 ? to_bytes(field->value) : RuleValue();
+    default:
+      return field->value;
+  }
+}
+
+RuleAttribute::Type get_field_type(FieldKind kind) {
+  using enum RuleAttribute::Type;
+  return kind == FieldKind::kInteger ? kNumber : kind == FieldKind::kAddress ? kAddress : kText;
+}
+
+std::string_view get_qualified_field_name(size_t index) {
+  static const auto kNames = [] {
+    std::array<std::string, kFields.size()> names;
+    std::ranges::transform(kFields, names.begin(), [](const FieldInfo& field) {
+      return std::string(get_object_name(field)).append(".").append(field.name);
+    });
+    return names;
+  }();
+  return kNames[index];
+}
+
+bool can_have_field(EventType event_type, size_t index) {
+  using enum EventType;
+  const EventType owner = kFields[index].event_type;
+  if (event_type == kQuic) {  // The server's handshake is not decrypted.
+    return owner == kTls && static_cast<FieldId>(index) <= FieldId::kJa4;
+  }
+  return owner == event_type || (event_type == kFileInfo && (owner == kHttp || owner == kSmb || owner == kSmtp));
 }
 
 RuleAttribute::Format get_field_format(size_t index) {
@@ -62,11 +93,21 @@ RuleAttribute::Format get_field_format(size_t index) {
     case FieldId::kHttpReferer:
       return kUrl;
     default:
-      return kFields[index].kind == FieldKind::kJson ? kJson : kPlain;
+      return kFields[index].kind == FieldKind::kJson      ? kJson
+             : kFields[index].kind == FieldKind::kBoolean ? kBoolean
+                                                          : kPlain;
   }
 }
 
 }  // namespace
+
+std::string_view get_object_name(const FieldInfo& field) {
+  return field.object_name.empty() ? get_enumerator_name(kEventTypeNames, field.event_type) : field.object_name;
+}
+
+std::string_view RuleAttribute::get_qualified_name() const {
+  return getter_ == get_field ? get_qualified_field_name(index_) : name_;
+}
 
 std::string_view RuleAttribute::get_dns_type() const {
   if (getter_ != get_field) {
@@ -103,10 +144,11 @@ std::optional<RuleAttribute> RuleAttribute::find(std::string_view name, EventTyp
     attributes.push_back({kFeatureNames[index], Type::kNumber, get_feature, index, Format::kSinglePrecision});
   }
   for (size_t index = 0; index < kFields.size(); ++index) {
-    if (const FieldInfo& field = kFields[index];
-        field.event_type == (event_type == EventType::kQuic ? EventType::kTls : event_type)) {
-      attributes.push_back({field.name, field.kind == FieldKind::kInteger ? Type::kNumber : Type::kText, get_field,
-                            index, get_field_format(index)});
+    if (const FieldInfo& field = kFields[index]; can_have_field(event_type, index)) {
+      const bool is_own =
+          field.object_name.empty() && (field.event_type == event_type || event_type == EventType::kQuic);
+      attributes.push_back({is_own ? field.name : get_qualified_field_name(index), get_field_type(field.kind),
+                            get_field, index, get_field_format(index)});
     }
   }
   const auto attribute = std::ranges::find(attributes, name, &RuleAttribute::name_);

@@ -20,16 +20,21 @@ struct RuleInput {
 /// Missing, a number, text, or an IP address. The views point into the RuleInput.
 using RuleValue = std::variant<std::monostate, double, std::string_view, ByteView>;
 
+/// The member of a result line that has `field`.
+std::string_view get_object_name(const FieldInfo& field);
+
 /// A named value of a RuleInput.
 class RuleAttribute {
  public:
   enum class Type : uint8_t { kNumber, kText, kAddress };
-  enum class Format : uint8_t { kPlain, kSinglePrecision, kHostName, kUrl, kJson, kAppProtocol };
+  enum class Format : uint8_t { kPlain, kSinglePrecision, kHostName, kUrl, kJson, kBoolean, kAppProtocol };
 
   /// Returns nothing if events of `event_type` have no such value. Only alert rules have `label` and `score`.
   static std::optional<RuleAttribute> find(std::string_view name, EventType event_type, bool is_alert_rule);
 
   std::string_view get_name() const { return name_; }
+  /// With the object of a field, as in "dns.type", so that it is unique among all event types.
+  std::string_view get_qualified_name() const;
   Type get_type() const { return type_; }
   Format get_format() const { return format_; }
   /// "query" or "answer" if only DNS events of that type have the attribute; otherwise empty.

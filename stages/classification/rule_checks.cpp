@@ -18,8 +18,22 @@ using Test = RuleCondition::Test;
 using Conditions = std::vector<const RuleCondition*>;
 
 constexpr size_t kMaxListedValueCount = 64;
-constexpr size_t kJa3Bytes = 32;
-constexpr size_t kJa4Bytes = 36;
+
+struct DigestFormat {
+  std::string_view attribute_name;
+  size_t size;
+  std::string_view error;
+};
+
+constexpr auto kDigestFormats = std::to_array<DigestFormat>({
+    {"ja3.hash", 32, "a JA3 hash has 32 characters"},
+    {"ja3s.hash", 32, "a JA3S hash has 32 characters"},
+    {"ja4", 36, "a JA4 fingerprint has 36 characters"},
+    {"fingerprint", 59, "a certificate's fingerprint is its SHA-1 hash, as 20 bytes with colons between them"},
+    {"md5", 32, "an MD5 hash has 32 characters"},
+    {"sha1", 40, "a SHA-1 hash has 40 characters"},
+    {"sha256", 64, "a SHA-256 hash has 64 characters"},
+});
 
 struct NumberRange {
   double min = 0;
@@ -44,12 +58,14 @@ NumberRange get_number_range(std::string_view name, const ClassificationRange& r
       {"dest_port", UINT16_MAX},
       {"client_port", UINT16_MAX},
       {"server_port", UINT16_MAX},
-      {"http_port", UINT16_MAX},
-      {"id", UINT16_MAX},
+      {"http.http_port", UINT16_MAX},
+      {"dns.id", UINT16_MAX},
+      {"dhcp.id", UINT32_MAX},
+      {"ftp.dynamic_port", UINT16_MAX},
       {"ip_protocol", UINT8_MAX},
       {"tcp_flags_toserver", UINT8_MAX},
       {"tcp_flags_toclient", UINT8_MAX},
-      {"subdomain_length", UINT8_MAX},
+      {"dns.subdomain_length", UINT8_MAX},
       {"server_scope", 2},
       {"app_protocol", kAppProtocolNames.size() - 1},
       {"is_midstream", 1},
@@ -57,12 +73,12 @@ NumberRange get_number_range(std::string_view name, const ClassificationRange& r
       {"entropy_toserver", 8000},
       {"entropy_toclient", 8000},
       {"upload_permille", 1000},
-      {"status", 999},
+      {"http.status", 999},
       {"client_server_count", max_distinct_count},
       {"client_port_count", max_distinct_count},
       {"probed_port_count", max_distinct_count},
       {"probed_host_count", max_distinct_count},
-      {"long_subdomain_count", max_distinct_count},
+      {"dns.long_subdomain_count", max_distinct_count},
   };
   return maxima.contains(name) ? NumberRange{.max = maxima.at(name)} : NumberRange{};
 }
@@ -74,8 +90,21 @@ std::vector<std::string> to_strings(const Range& range) {
   return strings;
 }
 
-/// Returns every value of the text attribute `name`, or none if it is free text.
-std::vector<std::string> list_values(std::string_view name, const ClassificationRange& range) {
+/// Returns every value of the text attribute, or none if it is free text.
+std::vector<std::string> list_values(const RuleAttribute& attribute, const ClassificationRange& range) {
+  const std::string_view name = attribute.get_qualified_name();
+  if (attribute.get_format() == RuleAttribute::Format::kBoolean) {
+    return {"true", "false"};
+  }
+  if (name == "dhcp.type") {
+    return {"request", "reply"};
+  }
+  if (name == "fileinfo.state") {
+    return {"CLOSED", "TRUNCATED"};
+  }
+  if (name == "fileinfo.sender") {
+    return {"client", "server"};
+  }
   if (name == "label") {
     return range.labels;
   }
@@ -85,21 +114,21 @@ std::vector<std::string> list_values(std::string_view name, const Classification
   if (name == "app_proto") {
     return to_strings(kAppProtocolNames);
   }
-  if (name == "type") {
+  if (name == "dns.type") {
     return {"query", "answer"};
   }
-  if (name == "rrtype" || name == "rcode") {
-    const auto names = name == "rrtype" ? std::span<const CodeName>(kRecordTypeNames) : kResponseCodeNames;
+  if (name == "dns.rrtype" || name == "dns.rcode") {
+    const auto names = name == "dns.rrtype" ? std::span<const CodeName>(kRecordTypeNames) : kResponseCodeNames;
     return to_strings(std::views::iota(0, UINT16_MAX + 1) |
                       std::views::transform([&](uint16_t code) { return format_code(names, code); }));
   }
-  if (name == "mechanism") {
+  if (name == "login.mechanism") {
     return to_strings(kLoginMechanisms);
   }
-  if (name == "inferred_boundary") {
+  if (name == "http.inferred_boundary") {
     return to_strings(kInferredBoundaryNames);
   }
-  if (name == "event") {
+  if (name == "anomaly.event") {
     return to_strings(kFlowAnomalyNames);
   }
   return {};
@@ -169,13 +198,11 @@ std::string_view find_text_error(const RuleAttribute& attribute, Test test, std:
       ((is_end && starts_with_star) || (is_start && ends_with_star) || (starts_with_star && ends_with_star))) {
     return "* is not a wildcard here; use prefix, suffix or contains without it";
   }
-  if (test == Test::kIs && name == "ja3.hash" && operand.size() != kJa3Bytes) {
-    return "a JA3 hash has 32 characters";
+  if (const auto* const digest = std::ranges::find(kDigestFormats, name, &DigestFormat::attribute_name);
+      test == Test::kIs && digest != kDigestFormats.end() && operand.size() != digest->size) {
+    return digest->error;
   }
-  if (test == Test::kIs && name == "ja4" && operand.size() != kJa4Bytes) {
-    return "a JA4 fingerprint has 36 characters";
-  }
-  if (name == "http_content_type" && operand.find(';') != std::string_view::npos) {
+  if (name.ends_with("http_content_type") && operand.find(';') != std::string_view::npos) {
     return "the value ends before the first semicolon";
   }
   if (is_start && name.ends_with(".software_version") && starts_with_ignoring_case(operand, "SSH-2.0-")) {
@@ -246,12 +273,12 @@ bool can_match_address(const Conditions& conditions) {
 bool can_match(const Conditions& conditions, const ClassificationRange& range) {
   const RuleAttribute& attribute = conditions.front()->get_attribute();
   if (attribute.get_type() == RuleAttribute::Type::kNumber) {
-    return can_match_number(conditions, get_number_range(attribute.get_name(), range));
+    return can_match_number(conditions, get_number_range(attribute.get_qualified_name(), range));
   }
   if (attribute.get_type() == RuleAttribute::Type::kAddress) {
     return can_match_address(conditions);
   }
-  const std::vector<std::string> values = list_values(attribute.get_name(), range);
+  const std::vector<std::string> values = list_values(attribute, range);
   return values.empty()
              ? can_match_free_text(conditions)
              : std::ranges::any_of(values, [&](std::string_view value) { return satisfies_all(conditions, value); });
@@ -283,6 +310,20 @@ bool can_have_event(uint8_t ip_protocol, AppProtocol app_protocol, EventType eve
       return is_http || app_protocol == kSsh;
     case EventType::kLogin:
       return is_http || app_protocol == kFtp || app_protocol == kSmtp || app_protocol == kPop3 || app_protocol == kImap;
+    case EventType::kDhcp:
+      return app_protocol == kDhcp;
+    case EventType::kKerberos:
+      return app_protocol == kKerberos;
+    case EventType::kSmb:
+      return app_protocol == kSmb || app_protocol == kNetbios;
+    case EventType::kSmtp:
+      return app_protocol == kSmtp;
+    case EventType::kFtp:
+      return app_protocol == kFtp;
+    case EventType::kRdp:
+      return app_protocol == kRdp;
+    case EventType::kFileInfo:
+      return is_http || app_protocol == kSmb || app_protocol == kNetbios || app_protocol == kSmtp;
     default:
       return app_protocol != kUnknown && (event_type != EventType::kQuic || ip_protocol == kUdp);
   }
@@ -306,7 +347,7 @@ bool accepts_protocols(const RuleCondition& condition, uint8_t ip_protocol, AppP
 std::string find_operand_error(const RuleAttribute& attribute, Test test, const std::string& operand,
                                const ClassificationRange& range) {
   std::string cause(find_text_error(attribute, test, operand));
-  if (const std::vector<std::string> values = list_values(attribute.get_name(), range); !values.empty()) {
+  if (const std::vector<std::string> values = list_values(attribute, range); !values.empty()) {
     const RuleCondition condition(attribute, test, false, {.texts = {operand}}, SettingsRevision::kCurrent);
     if (std::ranges::none_of(values, [&](std::string_view value) { return condition.matches_value(value); })) {
       cause = values.size() <= kMaxListedValueCount ? fmt::format("its values are {}", fmt::join(values, ", "))
@@ -340,7 +381,7 @@ std::string find_indicator_error(const RuleAttribute& attribute, Test test, std:
 
 std::string find_operand_error(const RuleAttribute& attribute, Test test, double operand,
                                const ClassificationRange& range) {
-  const NumberRange numbers = get_number_range(attribute.get_name(), range);
+  const NumberRange numbers = get_number_range(attribute.get_qualified_name(), range);
   if (test == Test::kMin   ? operand <= numbers.max
       : test == Test::kMax ? operand >= numbers.min
                            : numbers.contains(operand)) {

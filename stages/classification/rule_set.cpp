@@ -140,6 +140,8 @@ RuleCondition parse_condition(const RuleAttribute& attribute, std::string_view o
       operands.numbers.push_back(to_number(*element, name));
       scope.require_no_error(find_operand_error(attribute, found->test, operands.numbers.back(), scope.range),
                              *element);
+    } else if (attribute.get_format() == RuleAttribute::Format::kBoolean && element->is_boolean()) {
+      operands.texts.emplace_back(element->as_boolean()->get() ? "true" : "false");
     } else if (const std::string text = to_string(*element, name); attribute.get_type() == Type::kText) {
       scope.require_no_error(find_operand_error(attribute, found->test, text, scope.range), *element);
       if (scope.revision > SettingsRevision::kUncheckedIndicators) {
@@ -213,7 +215,9 @@ EventType parse_event_type(const toml::node& node) {
   const std::string name = to_string(node, "event");
   const auto* const position = std::ranges::find(kEventTypeNames, name);
   require(position != kEventTypeNames.end() && name != "flow_update", node,
-          "event is \"{}\", expected flow, dns, http, tls, quic, ssh, login or anomaly", name);
+          "event is \"{}\", expected flow, dns, http, tls, quic, ssh, login, anomaly, dhcp, krb5, smb, smtp, ftp, rdp "
+          "or fileinfo",
+          name);
   return static_cast<EventType>(position - kEventTypeNames.begin());
 }
 

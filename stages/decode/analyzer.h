@@ -7,8 +7,10 @@
 
 #include "eagerpipe/analysis_records.h"
 #include "stages/decode/client_hello.h"
+#include "stages/decode/file_settings.h"
 #include "stages/decode/mirror_filter.h"
 #include "stages/decode/quic_initial.h"
+#include "stages/decode/server_handshake.h"
 #include "stages/events/event_vocabulary.h"
 #include "stages/events/json_writer.h"
 
@@ -20,6 +22,7 @@ struct DecodeScratch {
   std::string line;
   JsonWriter json;
   ClientHelloParser client_hello_parser;
+  ServerHandshakeParser server_handshake_parser;
   QuicDecryptor quic_decryptor;
 };
 
@@ -118,6 +121,7 @@ enum class Loss : uint8_t { kNone, kPossible, kCertain };
 
 /// The surroundings of one call to an analyzer.
 struct AnalyzerContext {
+  const FileSettings& file_settings;
   DecodeScratch& scratch;
   StageOutput& output;
   FlowDescription& flow;
@@ -168,6 +172,12 @@ struct AnalyzerContext {
   }
 
   void emit_event(EventType type, ByteView fields, int64_t event_time_ns) {
+    emit_transaction(type, fields, event_time_ns, flow.event_count++);
+  }
+
+  /// Emits an event that the feature `event_count` does not count, because models were trained without its type.
+  /// `index` tells equal events of a TCP flow apart.
+  void emit_transaction(EventType type, ByteView fields, int64_t event_time_ns, uint32_t index) {
     EventRecord record{.time_ns = event_time_ns,
                        .event_type = type,
                        .app_protocol = flow.app_protocol,
@@ -178,17 +188,16 @@ struct AnalyzerContext {
     }
     const bool starts_at_server =
         (flow.convert_to_identity(static_cast<Direction>(flow.first_direction)) == kToClient) != is_message_reversed;
-    const bool is_copy = flow.identity.protocol == kTcp
-                             ? mirror_filter.filter_tcp_event(record, fields, message, flow.first_sequence_number,
-                                                              flow.event_count, stream_time_ns)
-                             : mirror_filter.filter_udp_event(record, fields,
-                                                              {message, ip_identification, datagram_event_count++,
-                                                               starts_at_server, flow.has_group_address()},
-                                                              stream_time_ns);
+    const bool is_copy =
+        flow.identity.protocol == kTcp
+            ? mirror_filter.filter_tcp_event(record, fields, message, flow.first_sequence_number, index, stream_time_ns)
+            : mirror_filter.filter_udp_event(
+                  record, fields,
+                  {message, ip_identification, datagram_event_count++, starts_at_server, flow.has_group_address()},
+                  stream_time_ns);
     if (!is_copy) {
       write_record(output, record, fields);
     }
-    ++flow.event_count;
   }
 
   /// Emits the scratch field list.
@@ -222,6 +231,8 @@ struct AnalyzerDefaults {
   void lose_start(Direction /*direction*/, Loss /*loss*/, int64_t /*acknowledgment_number*/) {}
   /// Frees the memory whose lack costs only optional fields of events.
   void trim_queues(AnalyzerContext& /*context*/) {}
+  /// The flow's login has been reported before the analyzer began. Returns false if it needs no more of the flow.
+  bool continue_after_login() { return false; }
   /// Emits what is still pending.
   void finish(AnalyzerContext& /*context*/) {}
   /// Whether a TLS ClientHello may come next in `direction`, as after STARTTLS or CONNECT.
@@ -235,6 +246,12 @@ inline ByteView take_prefix(ByteView& bytes, uint64_t size) {
   const ByteView prefix = bytes.first(std::min<uint64_t>(size, bytes.size()));
   bytes = bytes.subspan(prefix.size());
   return prefix;
+}
+
+/// Moves bytes from `input` to `buffer` until that has `size` bytes, and returns whether it has them.
+inline bool fill_buffer(Bytes& buffer, size_t size, ByteView& input) {
+  append_bytes(buffer, take_prefix(input, size - std::min(size, buffer.size())));
+  return buffer.size() >= size;
 }
 
 }  // namespace eagerpipe

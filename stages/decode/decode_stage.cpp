@@ -12,9 +12,11 @@
 namespace eagerpipe {
 namespace {
 
-constexpr uint8_t kSnapshotVersion = 6;
+constexpr uint8_t kSnapshotVersion = 7;
 /// Far above the flow count of `reassembly`. It bounds the table for damaged input.
 constexpr uint32_t kMaxFlowIndex = 1U << 23;
+/// A capture of one direction never shows the answer to a ClientHello. This allows for two retransmissions.
+constexpr int64_t kServerHelloTimeoutNs = 4'000'000'000;
 
 struct DecodeSettings {
   /// Of one stream's analyzers, with their partial messages and waiting requests.
@@ -22,6 +24,7 @@ struct DecodeSettings {
   /// Gives a plugin after this stage the position, payload and gap records. Off because no built-in stage reads them
   /// and they are most of this stage's input; turn it on for such a plugin (journal/protocol-decoding.md).
   bool forwards_payload = false;
+  FileSettings files;
 };
 
 class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
@@ -41,14 +44,14 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
       }
       reader(index_count);
       reader.require(index_count);
-      flows_.resize(index_count);
+      grow_flow_table(index_count);
       for (FlowDecoder& flow : flows_) {
         flow.load(reader, version);
       }
     });
     for (uint32_t index = 0; index < flows_.size(); ++index) {
       flow_count_ += flows_[index].has_flow() ? 1 : 0;
-      add_buffered_bytes(index);
+      add_flow_state(index);
     }
   }
 
@@ -110,6 +113,13 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   }
 
  private:
+  struct FlowIndexes {
+    /// Includes each flow that has a queue to trim.
+    absl::btree_set<uint32_t> trimmable_flows;
+    /// The time and the flow_index of each ClientHello whose event waits for the server.
+    absl::btree_set<std::pair<int64_t, uint32_t>> waiting_hellos;
+  };
+
   struct DeferredPayload {
     Bytes record;
     size_t remaining_bytes = 0;
@@ -120,11 +130,11 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
       throw std::runtime_error("a flow starts with the invalid flow_index " + std::to_string(start.flow_index));
     }
     // The end of the index's previous flow was in a chunk that has bypassed this stage.
-    if (const FlowDecoder* previous = find_flow(start.flow_index)) {
-      buffered_bytes_ -= previous->get_buffered_bytes();
+    if (find_flow(start.flow_index) != nullptr) {
+      remove_flow_state(start.flow_index);
       --flow_count_;
     }
-    flows_.resize(std::max<size_t>(flows_.size(), start.flow_index + 1));
+    grow_flow_table(start.flow_index + 1);
     flows_[start.flow_index] = FlowDecoder(start);
     first_flow_ns_ = std::min(first_flow_ns_, start.time_ns);
     flows_[start.flow_index].get_description().flags =
@@ -133,18 +143,29 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     ++flow_count_;
   }
 
+  void grow_flow_table(size_t index_count) {
+    if (index_count > flows_.size()) {
+      flows_.resize(index_count);
+      if (!indexes_) {
+        indexes_ = std::make_unique<FlowIndexes>();
+      }
+    }
+  }
+
   FlowDecoder* find_flow(uint32_t flow_index) {
     return flow_index < flows_.size() && flows_[flow_index].has_flow() ? &flows_[flow_index] : nullptr;
   }
 
-  /// Calls `operation(FlowDecoder&, AnalyzerContext&)` if the flow exists, and keeps buffered_bytes_ exact.
+  /// Calls `operation(FlowDecoder&, AnalyzerContext&)` if the flow exists, and keeps buffered_bytes_ and
+  /// indexes_->waiting_hellos exact.
   template <class Operation>
   void update_flow(uint32_t flow_index, int64_t time_ns, StageOutput& output, Operation&& operation) {
     if (FlowDecoder* const flow = find_flow(flow_index)) {
-      AnalyzerContext context{scratch_, output, flow->get_description(), mirror_filter_, last_payload_ns_, time_ns};
-      buffered_bytes_ -= flow->get_buffered_bytes();
+      AnalyzerContext context{settings_.files, scratch_,         output, flow->get_description(),
+                              mirror_filter_,  last_payload_ns_, time_ns};
+      remove_flow_state(flow_index);
       operation(*flow, context);
-      add_buffered_bytes(flow_index);
+      add_flow_state(flow_index);
     }
   }
 
@@ -164,6 +185,8 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     }
     const auto payload = record.get_body<PayloadRecord>();
     last_payload_ns_ = payload.time_ns;
+    // A late answer is ignored whether another flow had a payload before it or not, which differs between lanes.
+    expire_waiting_hellos(payload.time_ns, output);
     update_flow(payload.flow_index, payload.time_ns, output, [&](FlowDecoder& flow, AnalyzerContext& context) {
       const ByteView bytes = record.get_tail<PayloadRecord>();
       const bool has_syn = apply_position(payload.flow_index, bytes.size(), context);
@@ -237,26 +260,48 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     write_record(output, record, {reinterpret_cast<const uint8_t*>(&sizes), tail.empty() ? 0 : sizeof sizes});
     if (record.is_final() && find_flow(summary.flow_index) != nullptr) {
       flows_[summary.flow_index] = {};
-      trimmable_flow_indexes_.erase(summary.flow_index);
+      indexes_->trimmable_flows.erase(summary.flow_index);
       if (--flow_count_ == 0) {
         flows_ = decltype(flows_)();
+        indexes_.reset();
       }
     }
   }
 
-  void add_buffered_bytes(uint32_t flow_index) {
-    buffered_bytes_ += flows_[flow_index].get_buffered_bytes();
-    if (flows_[flow_index].may_have_queue()) [[unlikely]] {
-      trimmable_flow_indexes_.insert(flow_index);
+  void remove_flow_state(uint32_t flow_index) {
+    buffered_bytes_ -= flows_[flow_index].get_buffered_bytes();
+    if (const auto time_ns = flows_[flow_index].get_waiting_time_ns()) {
+      indexes_->waiting_hellos.erase({*time_ns, flow_index});
     }
   }
 
-  /// Trimming a queue costs only statuses, so it comes first.
+  void expire_waiting_hellos(int64_t time_ns, StageOutput& output) {
+    while (indexes_ && !indexes_->waiting_hellos.empty() &&
+           get_elapsed_ns(indexes_->waiting_hellos.begin()->first, time_ns) > kServerHelloTimeoutNs) {
+      update_flow(indexes_->waiting_hellos.begin()->second, time_ns, output, std::mem_fn(&FlowDecoder::stop_waiting));
+    }
+  }
+
+  void add_flow_state(uint32_t flow_index) {
+    if (const auto time_ns = flows_[flow_index].get_waiting_time_ns()) {
+      indexes_->waiting_hellos.emplace(*time_ns, flow_index);
+    }
+    buffered_bytes_ += flows_[flow_index].get_buffered_bytes();
+    if (flows_[flow_index].may_have_queue()) [[unlikely]] {
+      indexes_->trimmable_flows.insert(flow_index);
+    }
+  }
+
+  /// Trimming a queue and ending a wait cost only optional fields, so they come first.
   void enforce_buffer_limit(StageOutput& output) {
-    while (buffered_bytes_ > settings_.max_buffered_bytes && !trimmable_flow_indexes_.empty()) {
-      const uint32_t index = *trimmable_flow_indexes_.begin();
+    while (buffered_bytes_ > settings_.max_buffered_bytes && !indexes_->trimmable_flows.empty()) {
+      const uint32_t index = *indexes_->trimmable_flows.begin();
       update_flow(index, last_payload_ns_, output, std::mem_fn(&FlowDecoder::trim_queues));
-      trimmable_flow_indexes_.erase(index);
+      indexes_->trimmable_flows.erase(index);
+    }
+    while (buffered_bytes_ > settings_.max_buffered_bytes && !indexes_->waiting_hellos.empty()) {
+      update_flow(indexes_->waiting_hellos.begin()->second, last_payload_ns_, output,
+                  std::mem_fn(&FlowDecoder::stop_waiting));
     }
     if (buffered_bytes_ > settings_.max_buffered_bytes) {
       evict_largest_buffers(output);
@@ -287,8 +332,8 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   DecodeScratch& scratch_;
   /// Indexed by flow_index.
   std::vector<FlowDecoder> flows_;
-  /// Includes each flow that has a queue to trim.
-  absl::btree_set<uint32_t> trimmable_flow_indexes_;
+  /// Null while `flows_` is empty.
+  std::unique_ptr<FlowIndexes> indexes_;
   MirrorFilter mirror_filter_;
   IdleConnections idle_connections_;
   /// It and its segment's records are in one chunk, so it is no part of a snapshot.
@@ -323,6 +368,7 @@ std::unique_ptr<Stage> create_decode_stage(std::string_view settings_json) {
   SettingsReader reader("decode", settings_json);
   reader.read_integer("max_buffered_bytes", 1U << 10, 1U << 30, settings.max_buffered_bytes);
   reader.read_boolean("forward_payload", settings.forwards_payload);
+  settings.files = read_file_settings(reader);
   reader.reject_unknown();
   return std::make_unique<DecodeStage>(settings);
 }

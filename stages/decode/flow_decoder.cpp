@@ -109,6 +109,12 @@ void FlowDecoder::trim_queues(AnalyzerContext& context) {
   visit_analyzer([&](auto& analyzer) { analyzer.trim_queues(context); });
 }
 
+void FlowDecoder::stop_waiting(AnalyzerContext& context) {
+  if (!visit_analyzer([&](auto& analyzer) { return analyzer.skip(kToClient, 0, context); })) {
+    stop_analyzer(context);
+  }
+}
+
 void FlowDecoder::stop_decoding(AnalyzerContext& context) {
   stop_proxy_analyzer(context);
   stop_analyzer(context);
@@ -307,7 +313,8 @@ void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, An
                               pending.ssh_banners[other_direction] + pending.partial_lines[other_direction]);
     }
     start_analyzer(detection, direction);
-    if (pending.login_detector.emit_earlier_login(detection.protocol, context)) {
+    if (pending.login_detector.emit_earlier_login(detection.protocol, context) &&
+        !visit_analyzer([](auto& analyzer) { return analyzer.continue_after_login(); })) {
       stop_analyzer(context);
       return;
     }
@@ -383,10 +390,29 @@ void FlowDecoder::start_analyzer(const Detection& detection, Direction direction
     case kHttp2:
       set_analyzer<HttpAnalyzer>();
       break;
+    case kDhcp:
+      set_analyzer<DhcpAnalyzer>();
+      break;
+    case kKerberos:
+      set_analyzer<KerberosAnalyzer>();
+      break;
+    case kRdp:
+      set_analyzer<RdpAnalyzer>();
+      break;
+    case kNetbios:
+    case kSmb:
+      if (identity.protocol == kTcp) {
+        set_analyzer<SmbAnalyzer>();
+      }
+      break;
     case kFtp:
+      set_analyzer<WithLogin<FtpAnalyzer>>();
+      break;
+    case kSmtp:
+      set_analyzer<WithLogin<SmtpAnalyzer>>();
+      break;
     case kImap:
     case kPop3:
-    case kSmtp:
       set_analyzer<LoginAnalyzer>();
       break;
     case kQuic:
@@ -437,7 +463,8 @@ bool FlowDecoder::accepts_tls(Direction direction) const {
 
 void FlowDecoder::start_tls_analyzer(Direction direction, AnalyzerContext& context) {
   keep_proxy_analyzer(direction);
-  require_analyzer<TlsAnalyzer>(context);
+  stop_analyzer(context);
+  set_analyzer<TlsAnalyzer>();
   description_.flags ^= description_.convert_direction(direction) == kToClient ? FlowDescription::kIsReversed : 0;
 }
 

@@ -4,12 +4,18 @@
 #include <variant>
 
 #include "eagerpipe/serialization.h"
+#include "stages/decode/dhcp_analyzer.h"
 #include "stages/decode/dns_analyzer.h"
 #include "stages/decode/dtls_analyzer.h"
+#include "stages/decode/ftp_analyzer.h"
 #include "stages/decode/http_analyzer.h"
+#include "stages/decode/kerberos_analyzer.h"
 #include "stages/decode/login_analyzer.h"
 #include "stages/decode/protocol_detector.h"
 #include "stages/decode/quic_analyzer.h"
+#include "stages/decode/rdp_analyzer.h"
+#include "stages/decode/smb_analyzer.h"
+#include "stages/decode/smtp_analyzer.h"
 #include "stages/decode/ssh_analyzer.h"
 #include "stages/decode/tls_analyzer.h"
 
@@ -38,6 +44,13 @@ class FlowDecoder {
     return proxy_analyzer_ != nullptr || get_buffered_bytes() > kMaxWaitingCount * sizeof(HttpMessage);
   }
   void trim_queues(AnalyzerContext& context);
+  /// The time of a ClientHello whose event waits for the server, if any.
+  std::optional<int64_t> get_waiting_time_ns() const {
+    const auto* const tls = std::get_if<std::unique_ptr<TlsAnalyzer>>(&analyzer_);
+    return tls != nullptr ? (*tls)->get_waiting_time_ns() : std::nullopt;
+  }
+  /// Emits that event with what the server has sent so far.
+  void stop_waiting(AnalyzerContext& context);
   /// Emits pending events and releases the analyzers' buffers. The flow keeps its protocol.
   void stop_decoding(AnalyzerContext& context);
 
@@ -56,7 +69,8 @@ class FlowDecoder {
   using PointerVariant = std::variant<std::monostate, std::unique_ptr<Types>...>;
   /// Snapshots store the index, so append new types. The sizes differ widely, so each has its own allocation.
   using Analyzer = PointerVariant<PendingDetection, DnsAnalyzer, HttpAnalyzer, LoginAnalyzer, QuicAnalyzer, SshAnalyzer,
-                                  TlsAnalyzer, DtlsAnalyzer>;
+                                  TlsAnalyzer, DtlsAnalyzer, DhcpAnalyzer, KerberosAnalyzer, RdpAnalyzer, SmbAnalyzer,
+                                  WithLogin<FtpAnalyzer>, WithLogin<SmtpAnalyzer>>;
 
   void stop_analyzer(AnalyzerContext& context);
   /// Precedes the end of the analyzer because `direction` starts another protocol.

@@ -112,6 +112,8 @@ bool HttpAnalyzer::resume(Direction direction, ByteView payload, AnalyzerContext
   Side& side = sides_[direction];
   std::string_view input = to_text(payload);
   while (!input.empty() && side.phase != Phase::kUpgraded) {
+    const Phase phase = side.phase;
+    const std::string_view start = input;
     if (side.is_in_body()) {
       input.remove_prefix(side.skip_body(input.size()));
     } else if (side.phase == Phase::kHeaders) {
@@ -131,9 +133,33 @@ bool HttpAnalyzer::resume(Direction direction, ByteView payload, AnalyzerContext
     } else {
       read_chunk_line(direction, input, context);
     }
+    if (side.files) [[unlikely]] {
+      update_files(direction, phase, start.substr(0, start.size() - input.size()), context);
+    }
   }
   // The request of an upgrade can be captured after its response.
   return sides_[kToClient].phase != Phase::kUpgraded || matcher_.has_waiting_response() || context.deferred_bytes > 0;
+}
+
+void HttpAnalyzer::update_files(Direction direction, Phase phase, std::string_view bytes, AnalyzerContext& context) {
+  Side& side = sides_[direction];
+  if (!bytes.empty() && (phase == Phase::kBody || phase == Phase::kChunkData ||
+                         (phase == Phase::kStartLine && side.files->lasts_until_close()))) {
+    side.files->append(direction, bytes, context);
+  }
+  if ((side.phase == Phase::kStartLine || side.phase == Phase::kTrailers) && !side.files->lasts_until_close()) {
+    side.files->end_body(direction, true, context);
+  }
+}
+
+void HttpAnalyzer::finish_files(AnalyzerContext& context) {
+  const Side& server = sides_[kToClient];
+  if (server.files && server.files->lasts_until_close() && context.final_summary != nullptr) {
+    const DirectionCounters& sent =
+        context.final_summary->counters.directions[context.flow.convert_direction(kToClient)];
+    server.files->end_body(
+        kToClient, (sent.tcp_flags & kFin) != 0 && sent.payload_bytes + sent.gap_bytes == server.stream_bytes, context);
+  }
 }
 
 bool HttpAnalyzer::accepts_tls(Direction direction) const {
@@ -177,6 +203,10 @@ bool HttpAnalyzer::skip(Direction direction, uint64_t gap_bytes, AnalyzerContext
     return true;
   }
   const uint64_t unparsed_bytes = gap_bytes - (side.is_in_body() ? side.skip_body(gap_bytes) : 0);
+  if (side.files) {
+    side.files->add_gap(gap_bytes - unparsed_bytes);
+    update_files(direction, side.phase, {}, context);
+  }
   if (unparsed_bytes > 0 && side.phase != Phase::kUpgraded) {
     const bool has_message_start = side.phase == Phase::kStartLine && side.message.preceding_loss == Loss::kNone;
     abandon_message(direction, context);
@@ -191,6 +221,11 @@ bool HttpAnalyzer::skip(Direction direction, uint64_t gap_bytes, AnalyzerContext
 
 void HttpAnalyzer::trim_queues(AnalyzerContext& context) {
   matcher_.trim_queues(context);
+  for (const Side& side : sides_) {
+    if (side.files) {
+      side.files->release_buffer();
+    }
+  }
   if (http2_) {
     http2_->trim_queues(context);
   }
@@ -216,6 +251,7 @@ void HttpAnalyzer::finish(AnalyzerContext& context) {
   if (client.message.preceding_loss == Loss::kNone && client.lines.get_partial_line().empty()) {
     ending.request_end_sequence_number = client.end_sequence_number;
   }
+  finish_files(context);
   abandon_message(kToServer, context);
   abandon_message(kToClient, context);
   matcher_.finish(ending, context);
@@ -244,7 +280,8 @@ Loss HttpAnalyzer::get_trailing_response_loss(const FlowSummary& summary, const 
 size_t HttpAnalyzer::get_buffered_bytes() const {
   size_t size = matcher_.get_buffered_bytes() + (http2_ ? http2_->get_buffered_bytes() : 0);
   for (const Side& side : sides_) {
-    size += side.lines.get_partial_line().size() + side.open_field.size() + side.message.fields.bytes.size();
+    size += side.lines.get_partial_line().size() + side.open_field.size() + side.message.fields.bytes.size() +
+            (side.files ? side.files->get_buffered_bytes() : 0);
   }
   return size;
 }
@@ -286,14 +323,14 @@ bool HttpAnalyzer::read_start_line(Direction direction, std::string_view& input,
   } else if (line->empty()) {
     side.can_start_message = true;
   } else if (!side.can_start_message ||
-             !(direction == kToServer ? begin_request(*line, context) : begin_response(*line))) {
+             !(direction == kToServer ? begin_request(*line, context) : begin_response(*line, context))) {
     side.can_start_message = false;
     skip_unparsed_text(direction, side.message.sequence_number, context);
   }
   return true;
 }
 
-void HttpAnalyzer::read_possible_body(Direction direction, std::string_view& input, const AnalyzerContext& context) {
+void HttpAnalyzer::read_possible_body(Direction direction, std::string_view& input, AnalyzerContext& context) {
   constexpr size_t kMaxUndecidedBytes = 256;
   Side& side = sides_[direction];
   const size_t kept_bytes = side.lines.get_partial_line().size();
@@ -328,6 +365,9 @@ void HttpAnalyzer::read_possible_body(Direction direction, std::string_view& inp
   } else {
     side.begin_body();
     if (side.phase == Phase::kBody) {
+      if (side.files) {
+        side.files->append(direction, side.lines.get_partial_line().substr(0, side.remaining_bytes), context);
+      }
       if (side.skip_body(kept_bytes) < kept_bytes) {  // The rest was the start of the next message.
         side.note_loss(Loss::kPossible, side.message.sequence_number);
       }
@@ -402,8 +442,7 @@ bool HttpAnalyzer::begin_request(std::string_view line, AnalyzerContext& context
     matcher_.begin_unverified_requests(side.message.sequence_number);
   }
   side.message.fields.add_request_line(*request_line);
-  side.phase = Phase::kHeaders;
-  side.framing = Framing::kUnspecified;
+  begin_head(kToServer, line, context);
   awaits_continue_ = false;
   if (equals_ignoring_case(request_line->method, "CONNECT")) {
     has_connect_request_ = true;
@@ -417,7 +456,7 @@ bool HttpAnalyzer::begin_request(std::string_view line, AnalyzerContext& context
   return true;
 }
 
-bool HttpAnalyzer::begin_response(std::string_view line) {
+bool HttpAnalyzer::begin_response(std::string_view line, AnalyzerContext& context) {
   const std::optional<uint16_t> status = parse_status_line(line);
   if (status) {
     Side& side = sides_[kToClient];
@@ -428,10 +467,21 @@ bool HttpAnalyzer::begin_response(std::string_view line) {
     }
     is_upgrade_to_http2_ = false;
     append_field(side.message.fields.bytes, FieldId::kHttpStatus, status_);
-    side.phase = Phase::kHeaders;
-    side.framing = Framing::kUnspecified;
+    begin_head(kToClient, line, context);
   }
   return status.has_value();
+}
+
+void HttpAnalyzer::begin_head(Direction direction, std::string_view line, AnalyzerContext& context) {
+  Side& side = sides_[direction];
+  side.phase = Phase::kHeaders;
+  side.framing = Framing::kUnspecified;
+  if (side.files) {
+    side.files->begin_head(direction, line.size(), context);
+  }
+  if (context.file_settings.hashes_http != (side.files != nullptr)) {
+    side.files = side.files ? nullptr : std::make_unique<HttpFiles>();
+  }
 }
 
 void HttpAnalyzer::begin_http2(Direction direction) {
@@ -454,6 +504,9 @@ void HttpAnalyzer::process_header_field(Direction direction, std::string_view li
   const std::string_view name = trim_blanks(line.substr(0, colon));
   const std::string_view value = trim_blanks(line.substr(colon + 1));
   Side& side = sides_[direction];
+  if (side.files) [[unlikely]] {
+    side.files->add_header_field(name, value);
+  }
   if (equals_ignoring_case(name, "content-length")) {
     if (const auto length = parse_content_length(value); length && side.framing == Framing::kUnspecified) {
       side.framing = Framing::kLength;
@@ -480,6 +533,9 @@ void HttpAnalyzer::close_open_field(Direction direction, AnalyzerContext& contex
 // This and the next function have the rules of RFC 9112, section 6.3.
 void HttpAnalyzer::end_request_head(AnalyzerContext& context) {
   Side& side = sides_[kToServer];
+  if (side.files) {
+    side.files->begin_body(kToServer, side.message.fields.bytes, false, context);
+  }
   matcher_.add_request(take_head(side.message), sides_[kToClient].end_sequence_number, context);
   side.begin_body();
   if (awaits_continue_ && side.phase != Phase::kStartLine) {
@@ -503,15 +559,21 @@ void HttpAnalyzer::end_response_head(int64_t end_sequence_number, AnalyzerContex
   if (can_have_body && side.framing == Framing::kLength && end_sequence_number != kUnknown) {
     side.message.body_end_sequence_number = static_cast<int64_t>(end_sequence_number + side.remaining_bytes);
   }
-  matcher_.add_response(take_head(side.message), context);
+  Bytes file_fields = side.files ? side.message.fields.bytes : Bytes();
+  matcher_.add_response(take_head(side.message), side.files ? &file_fields : nullptr, context);
   const RequestKind request = matcher_.get_answered_request_kind();
   const bool is_tunnel = request == RequestKind::kConnect && status_ / 100 == 2;
+  const bool has_body = can_have_body && request != RequestKind::kHead && !is_tunnel;
+  if (side.files) {
+    const bool lasts_until_close = has_body && side.framing == Framing::kUnspecified && !has_connect_request_;
+    side.files->begin_body(kToClient, std::move(file_fields), lasts_until_close, context);
+  }
   if (status_ == kSwitchingProtocolsStatus) {
     side.phase = Phase::kUpgraded;
     if (is_upgrade_to_http2_) {
       begin_http2(kToClient);
     }
-  } else if (can_have_body && request != RequestKind::kHead && !is_tunnel) {
+  } else if (has_body) {
     side.begin_body();
     if (request == RequestKind::kUnknown && side.phase != Phase::kStartLine) {
       side.phase = Phase::kPossibleBody;
@@ -528,6 +590,9 @@ void HttpAnalyzer::abandon_message(Direction direction, AnalyzerContext& context
       close_open_field(direction, context);
     }
     direction == kToServer ? end_request_head(context) : end_response_head(kUnknown, context);
+  }
+  if (side.files) {
+    side.files->end_body(direction, false, context);
   }
   side.lines.clear();
   side.open_field = {};

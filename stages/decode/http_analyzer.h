@@ -2,7 +2,10 @@
 
 #include <memory>
 
+#include <cereal/types/memory.hpp>
+
 #include "stages/decode/http2_analyzer.h"
+#include "stages/decode/http_files.h"
 #include "stages/decode/http_matcher.h"
 #include "stages/decode/line_reader.h"
 #include "stages/decode/login_detector.h"
@@ -52,6 +55,9 @@ class HttpAnalyzer : public AnalyzerDefaults {
       archive(sides_[kToServer].message.follows_omitted_body, sides_[kToClient].message.follows_omitted_body,
               login_detector_, tunnel_port_);
     }
+    if (version >= 7) {
+      archive(sides_[kToServer].files, sides_[kToClient].files);
+    }
   }
 
  private:
@@ -80,6 +86,8 @@ class HttpAnalyzer : public AnalyzerDefaults {
     std::string open_field;
     /// The current head. Between heads it has the loss before the next one, and the numbers of the last one.
     HttpMessage message;
+    /// Null unless files are hashed.
+    std::unique_ptr<HttpFiles> files;
     /// Of the body or the chunk.
     uint64_t remaining_bytes = 0;
     /// The payload and gap bytes so far, and the sequence number after them.
@@ -105,7 +113,7 @@ class HttpAnalyzer : public AnalyzerDefaults {
 
   /// Each consumes a prefix of `input`. The first returns false if another analyzer must take the rest.
   bool read_start_line(Direction direction, std::string_view& input, AnalyzerContext& context);
-  void read_possible_body(Direction direction, std::string_view& input, const AnalyzerContext& context);
+  void read_possible_body(Direction direction, std::string_view& input, AnalyzerContext& context);
   void read_header_line(Direction direction, std::string_view& input, AnalyzerContext& context);
   void read_chunk_line(Direction direction, std::string_view& input, AnalyzerContext& context);
 
@@ -118,7 +126,12 @@ class HttpAnalyzer : public AnalyzerDefaults {
 
   /// Both return whether `line` is a start line.
   bool begin_request(std::string_view line, AnalyzerContext& context);
-  bool begin_response(std::string_view line);
+  bool begin_response(std::string_view line, AnalyzerContext& context);
+  void begin_head(Direction direction, std::string_view line, AnalyzerContext& context);
+  /// Gives `files` the bytes that were read in `phase`, if they are content, and ends a body that is complete.
+  void update_files(Direction direction, Phase phase, std::string_view bytes, AnalyzerContext& context);
+  /// Ends a body that lasts until the close.
+  void finish_files(AnalyzerContext& context);
   void begin_http2(Direction direction);
   /// Creates `http2_` unless it exists.
   Http2Analyzer& require_http2();

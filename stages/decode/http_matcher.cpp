@@ -76,7 +76,7 @@ void HttpMatcher::add_request(HttpMessage request, int64_t response_end_sequence
   match_messages(context);
 }
 
-void HttpMatcher::add_response(HttpMessage response, AnalyzerContext& context) {
+void HttpMatcher::add_response(HttpMessage response, Bytes* request_fields, AnalyzerContext& context) {
   answered_request_kind_ = RequestKind::kUnknown;
   has_pipelining_ |= is_at_most(response.acknowledgment_number, last_response_acknowledgment_);
   last_response_acknowledgment_ = response.acknowledgment_number;
@@ -93,7 +93,7 @@ void HttpMatcher::add_response(HttpMessage response, AnalyzerContext& context) {
   }
   response_bytes_ += get_response_bytes(response);
   responses_.push_back(std::move(response));
-  match_messages(context);
+  match_messages(context, request_fields);
 }
 
 void HttpMatcher::trim_queues(AnalyzerContext& context) {
@@ -190,7 +190,7 @@ void HttpMatcher::skip_body_text() {
   }
 }
 
-void HttpMatcher::match_messages(AnalyzerContext& context) {
+void HttpMatcher::match_messages(AnalyzerContext& context, Bytes* last_request_fields) {
   skip_body_text();
   confirm_omitted_bodies();
   while (!requests_.empty() && !responses_.empty()) {
@@ -221,6 +221,12 @@ void HttpMatcher::match_messages(AnalyzerContext& context) {
     // A wrong guess about HEAD would make the parser skip the responses that disprove it.
     if (state_ == State::kAligned && responses_.size() == 1) {
       answered_request_kind_ = request_kind;
+    }
+    if (last_request_fields != nullptr && responses_.size() == 1) [[unlikely]] {
+      append_bytes(*last_request_fields, request.fields.bytes);
+      if (has_request_loss_ || has_anchor_ || request.preceding_loss != Loss::kNone) {
+        append_inferred_boundary(*last_request_fields, "request");
+      }
     }
     if (state_ == State::kAligned && request_kind == RequestKind::kOther) {
       body_end_sequence_number_ = response.body_end_sequence_number;

@@ -82,7 +82,8 @@ class HttpMatcher {
 
   /// `response_end_sequence_number` follows the server's last captured payload.
   void add_request(HttpMessage request, int64_t response_end_sequence_number, AnalyzerContext& context);
-  void add_response(HttpMessage response, AnalyzerContext& context);
+  /// If the response's request is known at once, appends its fields to `request_fields` unless that is null.
+  void add_response(HttpMessage response, Bytes* request_fields, AnalyzerContext& context);
   /// Parsing has resumed at `sequence_number` after a loss. The requests from there on are unverified until the client
   /// receives more or a gap comes. Text that is not HTTP before then refutes them, because a body has such text.
   void begin_unverified_requests(int64_t sequence_number) {
@@ -176,8 +177,8 @@ class HttpMatcher {
   /// Removes the oldest responses if they are text in the body of the last pair, whose request came too late to tell
   /// the parser.
   void skip_body_text();
-  /// Decides on waiting messages until either kind runs out.
-  void match_messages(AnalyzerContext& context);
+  /// Decides on waiting messages until either kind runs out. `last_request_fields` is that of add_response.
+  void match_messages(AnalyzerContext& context, Bytes* last_request_fields = nullptr);
   bool is_unverified(int64_t sequence_number) const {
     return has_unverified_requests() && sequence_number >= unverified_sequence_number_;
   }

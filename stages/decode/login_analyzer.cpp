@@ -6,9 +6,7 @@
 #include "stages/events/text.h"
 
 namespace eagerpipe {
-namespace {
 
-/// Text in a mail can start with a command's name, so the arguments must fit too.
 bool is_smtp_command(std::string_view line) {
   const std::string_view command = take_word(line);
   if (is_one_of(command, {"MAIL", "RCPT"})) {
@@ -23,8 +21,6 @@ bool is_smtp_command(std::string_view line) {
   return line.empty() && (argument.empty() ? is_one_of(command, {"DATA", "NOOP", "QUIT", "RSET", "STARTTLS"})
                                            : is_one_of(command, {"EHLO", "HELO"}));
 }
-
-}  // namespace
 
 bool LoginAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext& context) {
   for (std::string_view input = to_text(payload); !input.empty();) {

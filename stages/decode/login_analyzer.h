@@ -5,6 +5,9 @@
 
 namespace eagerpipe {
 
+/// Text in a mail can start with a command's name, so the arguments must fit too.
+bool is_smtp_command(std::string_view line);
+
 /// Emits a `login` event for the first FTP, POP3, IMAP or SMTP command that sends a password in the clear. The event
 /// never has the password.
 class LoginAnalyzer : public AnalyzerDefaults {
@@ -62,6 +65,47 @@ class LoginAnalyzer : public AnalyzerDefaults {
   bool is_data_accepted_ = false;
   /// The password of an anonymous FTP user is no secret.
   bool is_anonymous_ = false;
+};
+
+/// Adds the `login` event to the analyzer of a protocol's transactions.
+template <class Analyzer>
+class WithLogin : public AnalyzerDefaults {
+ public:
+  bool process(Direction direction, ByteView payload, AnalyzerContext& context) {
+    if (!is_login_done_ && !login_.process(direction, payload, context)) {
+      continue_after_login();
+    }
+    return analyzer_.process(direction, payload, context);
+  }
+
+  bool skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context) {
+    if (!is_login_done_) {
+      login_.skip(direction, gap_bytes, context);
+    }
+    return analyzer_.skip(direction, gap_bytes, context);
+  }
+
+  bool continue_after_login() {
+    login_ = {};
+    is_login_done_ = true;
+    return true;
+  }
+
+  void finish(AnalyzerContext& context) { analyzer_.finish(context); }
+  bool accepts_tls(Direction direction) const { return analyzer_.accepts_tls(direction); }
+  size_t get_buffered_bytes() const { return login_.get_buffered_bytes() + analyzer_.get_buffered_bytes(); }
+
+  template <class Archive>
+  void serialize(Archive& archive, uint8_t version) {
+    archive(is_login_done_);
+    login_.serialize(archive, version);
+    analyzer_.serialize(archive, version);
+  }
+
+ private:
+  Analyzer analyzer_;
+  LoginAnalyzer login_;
+  bool is_login_done_ = false;
 };
 
 }  // namespace eagerpipe

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "eagerpipe/bytes.h"
 
 namespace eagerpipe {
@@ -38,6 +40,13 @@ class WireReader {
     return value;
   }
 
+  /// Reads a little-endian unsigned integer of `size` <= 8 bytes.
+  uint64_t read_little_endian(size_t size) {
+    uint64_t value = 0;
+    std::ranges::copy(read_bytes(size), reinterpret_cast<uint8_t*>(&value));
+    return value;
+  }
+
   /// Reads a length of `length_size` bytes, and then that many bytes.
   ByteView read_vector(size_t length_size) { return read_bytes(read_integer(length_size)); }
 
@@ -55,5 +64,16 @@ class WireReader {
   ByteView remaining_;
   bool is_valid_ = true;
 };
+
+/// Returns the part of `bytes` from `offset` on, with at most `size` bytes. Any values are safe.
+inline ByteView get_range(ByteView bytes, uint64_t offset, uint64_t size = UINT64_MAX) {
+  bytes = bytes.subspan(std::min<uint64_t>(offset, bytes.size()));
+  return bytes.first(std::min<uint64_t>(size, bytes.size()));
+}
+
+/// Returns the little-endian integer of `size` <= 8 bytes at `offset`, or 0 if `bytes` end before it does.
+inline uint64_t get_little_endian(ByteView bytes, uint64_t offset, size_t size) {
+  return WireReader(get_range(bytes, offset)).read_little_endian(size);
+}
 
 }  // namespace eagerpipe

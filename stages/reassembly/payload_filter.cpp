@@ -16,11 +16,17 @@ namespace {
 
 /// Two ClientHellos of the largest record size, as after a HelloRetryRequest.
 constexpr uint64_t kClientHelloPrefixBytes = 32U << 10;
+/// A ServerHello and a certificate of the largest size that `decode` reads.
+constexpr uint64_t kMaxServerHandshakeBytes = 2 * kMaxCertificateBytes;
 constexpr uint64_t kOtherTlsPrefixBytes = 512;
 constexpr uint64_t kSshPrefixBytes = 1024;
 constexpr uint64_t kAlwaysForwardedDatagramCount = 8;
 constexpr uint64_t kMaxBodyBytes = uint64_t{1} << 55;
 constexpr std::string_view kHttpVersion = "HTTP/1.";
+
+bool starts_with_server_hello(ByteView bytes) {
+  return bytes.size() >= 6 && bytes[0] == 22 && bytes[1] == 3 && bytes[2] <= 4 && bytes[5] == 2;
+}
 
 /// Returns how many bytes to forward if `bytes` start an encrypted protocol, or else 0.
 uint64_t get_encrypted_prefix_bytes(ByteView bytes) {
@@ -124,7 +130,11 @@ std::optional<HttpFraming> parse_http_framing(std::string_view text) {
 
 }  // namespace
 
-size_t TcpPayloadFilter::start_message(ByteView bytes) {
+size_t TcpPayloadFilter::start_message(ByteView bytes, bool forwards_http_bodies) {
+  if (starts_with_server_hello(bytes)) {
+    mode_ = Mode::kServerHandshake;
+    return 0;
+  }
   if (const uint64_t prefix_bytes = get_encrypted_prefix_bytes(bytes); prefix_bytes > 0) {
     mode_ = Mode::kPrefix;
     boundary_ += prefix_bytes;
@@ -136,7 +146,7 @@ size_t TcpPayloadFilter::start_message(ByteView bytes) {
     return header_bytes;
   }
   const auto framing = parse_http_framing(to_text(bytes));
-  if (!framing) {
+  if (!framing || (forwards_http_bodies && framing->body_bytes > 0)) {
     mode_ = Mode::kEverything;
     return 0;
   }
@@ -154,7 +164,24 @@ void TcpPayloadFilter::observe_peer(ByteView bytes) {
   }
 }
 
-ByteView TcpPayloadFilter::select_part(uint64_t offset, ByteView bytes) {
+void TcpPayloadFilter::follow_server_handshake(uint64_t offset, ByteView bytes) {
+  constexpr size_t kHeaderBytes = 5;
+  while (mode_ == Mode::kServerHandshake && boundary_ < offset + bytes.size()) {
+    const ByteView rest = boundary_ < offset ? ByteView() : bytes.subspan(boundary_ - offset);
+    if (rest.empty() || (rest[0] != 20 && rest[0] != 22) || boundary_ > kMaxServerHandshakeBytes) {
+      // The decoder needs the header and one byte of the record that ends the handshake.
+      mode_ = Mode::kPrefix;
+      boundary_ = std::max(boundary_ + kHeaderBytes + 1, offset);
+    } else if (rest.size() < kHeaderBytes) {
+      mode_ = Mode::kPrefix;
+      boundary_ += kMaxServerHandshakeBytes;
+    } else {
+      boundary_ += kHeaderBytes + load_big_endian<uint16_t>(&rest[3]);
+    }
+  }
+}
+
+ByteView TcpPayloadFilter::select_part(uint64_t offset, ByteView bytes, bool forwards_http_bodies) {
   // Indexes into `bytes`. A body between two heads is forwarded with them.
   size_t start = mode_ == Mode::kMessages && boundary_ > offset ? std::min(boundary_ - offset, bytes.size()) : 0;
   size_t end = start;
@@ -169,7 +196,7 @@ ByteView TcpPayloadFilter::select_part(uint64_t offset, ByteView bytes) {
     }
     const ByteView rest = bytes.subspan(index);
     if (mode_ == Mode::kMessages) {
-      end = index + start_message(rest);
+      end = index + start_message(rest, forwards_http_bodies);
     } else if (const std::string_view text = to_text(rest); body_bytes_ == 0) {
       mode_ = Mode::kMessages;
     } else if (kHttpVersion.starts_with(text.substr(0, kHttpVersion.size()))) {
@@ -181,6 +208,7 @@ ByteView TcpPayloadFilter::select_part(uint64_t offset, ByteView bytes) {
       boundary_ += body_bytes_;
     }
   }
+  follow_server_handshake(offset, bytes);
   end = mode_ == Mode::kPrefix ? std::min(boundary_ - offset, bytes.size()) : bytes.size();
   return bytes.subspan(start, end - start);
 }
@@ -199,7 +227,15 @@ bool is_datagram_decodable(ByteView payload, uint64_t packet_count) {
   const bool is_quic_long_header =
       (payload[0] & 0x80) != 0 && find_quic_version(load_big_endian<uint32_t>(&payload[1])) != nullptr;
   const bool is_dtls_handshake = payload[0] == 22 && payload[1] == 0xfe;
-  return may_be_dns || is_quic_long_header || is_dtls_handshake ||
+  // The tags of Kerberos' requests, replies and errors, and a long-form length.
+  const bool is_kerberos = ((payload[0] >= 0x6a && payload[0] <= 0x6d) || payload[0] == 0x7e) &&
+                           (payload[1] == 0x82   ? payload[4]
+                            : payload[1] == 0x81 ? payload[3]
+                                                 : payload[2]) == 0x30 &&
+                           (payload[1] > 0x80 || payload[1] + 2U == payload.size());
+  const bool is_dhcp =
+      payload[0] <= 2 && payload.size() >= 240 && load_big_endian<uint32_t>(&payload[236]) == 0x63825363;
+  return may_be_dns || is_kerberos || is_dhcp || is_quic_long_header || is_dtls_handshake ||
          (payload[0] == '\r' && get_proxy_header_bytes(to_text(payload)) > 0);
 }
 

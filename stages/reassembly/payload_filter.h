@@ -11,8 +11,8 @@ namespace eagerpipe {
 class TcpPayloadFilter {
  public:
   /// Returns the part of `bytes`, which start at `offset` of the direction, to forward.
-  ByteView select(uint64_t offset, ByteView bytes) {
-    return omits(offset, bytes.size()) ? ByteView() : select_part(offset, bytes);
+  ByteView select(uint64_t offset, ByteView bytes, bool forwards_http_bodies = false) {
+    return omits(offset, bytes.size()) ? ByteView() : select_part(offset, bytes, forwards_http_bodies);
   }
 
   /// `bytes` are forwarded in the opposite direction.
@@ -27,6 +27,8 @@ class TcpPayloadFilter {
     /// Bytes after the boundary are encrypted.
     kPrefix,
     kEverything,
+    /// Bytes before the boundary are a TLS server's handshake, and a record starts at the boundary.
+    kServerHandshake,
   };
 
   /// Whether it is already certain that none of `size` bytes at `offset` is forwarded.
@@ -34,11 +36,13 @@ class TcpPayloadFilter {
     return mode_ == Mode::kPrefix ? offset >= boundary_ : mode_ == Mode::kMessages && offset + size <= boundary_;
   }
 
-  ByteView select_part(uint64_t offset, ByteView bytes);
+  ByteView select_part(uint64_t offset, ByteView bytes, bool forwards_http_bodies);
 
   /// Sets the mode from `bytes`, which start at the boundary. Returns the size of the HTTP head or PROXY
   /// header there, or else 0.
-  size_t start_message(ByteView bytes);
+  size_t start_message(ByteView bytes, bool forwards_http_bodies);
+  /// Moves the boundary past the handshake records that start in `bytes`, and leaves the mode at any other record.
+  void follow_server_handshake(uint64_t offset, ByteView bytes);
 
   uint64_t boundary_ = 0;
   /// In kPossibleResponseBody, the body's size; the boundary is then its start.

@@ -20,10 +20,11 @@ ReassemblySettings parse_reassembly_settings(std::string_view settings_json) {
   SettingsReader reader("reassembly", settings_json);
   ReassemblySettings settings;
   const std::string forward_payload = reader.read_text("forward_payload").value_or("decodable");
-  if (forward_payload != "decodable" && forward_payload != "all") {
-    throw std::invalid_argument(R"(setting forward_payload of stage reassembly must be "decodable" or "all")");
+  if (forward_payload != "decodable" && forward_payload != "files" && forward_payload != "all") {
+    throw std::invalid_argument(R"(setting forward_payload of stage reassembly must be "decodable", "files" or "all")");
   }
   settings.forwards_all_payload = forward_payload == "all";
+  settings.forwards_http_bodies = forward_payload == "files";
   reader.read_boolean("use_network_ids", settings.uses_network_ids);
   read_timeout(reader, "tcp_timeout_s", settings.tcp_timeout_ns);
   read_timeout(reader, "other_timeout_s", settings.other_timeout_ns);

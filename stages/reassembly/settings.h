@@ -14,6 +14,8 @@ struct ReassemblySettings {
   /// Off by default: decode uses a small part of the payload, and the rest would cross the network for nothing (see
   /// journal/payload-forwarding.md). Turn it on with `forward_payload = "all"` for a plugin that reads payload.
   bool forwards_all_payload = false;
+  /// `forward_payload = "files"`, which `decode` needs to hash the files of HTTP (see journal/protocol-events.md).
+  bool forwards_http_bodies = false;
   /// Only TCP's numbers show that packets with different VLAN or tunnel identifiers are of one flow. Turn it off if
   /// the identifiers name paths, not networks (see journal/wrong-results.md).
   bool uses_network_ids = true;

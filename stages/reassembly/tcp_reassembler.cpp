@@ -213,7 +213,9 @@ void TcpReassembler::deliver(Flow& flow, Direction direction, PacketBytes bytes,
     // The length prefix of a DNS message can look like a TLS record header.
     const bool is_unfiltered =
         context_.get_settings().forwards_all_payload || flow.key.get_port(0) == 53 || flow.key.get_port(1) == 53;
-    const ByteView selected = is_unfiltered ? bytes.get_captured() : tcp.filter.select(offset, bytes.get_captured());
+    const ByteView selected =
+        is_unfiltered ? bytes.get_captured()
+                      : tcp.filter.select(offset, bytes.get_captured(), context_.get_settings().forwards_http_bodies);
     if (!selected.empty()) {
       const uint64_t selected_offset = offset + (selected.data() - bytes.get_captured().data());
       const Arrival arrival = get_arrival();

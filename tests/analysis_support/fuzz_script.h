@@ -8,17 +8,15 @@
 
 namespace eagerpipe {
 
-/// Interprets any bytes as the traffic of one flow. The first byte selects the transport and the port. Each step is
-/// then a control byte (bit 0 the direction, bits 1 to 3 the operation) and data after a 16-bit size.
-inline RecordScript make_fuzz_script(ByteView input) {
-  constexpr std::array<uint16_t, 8> kPorts{4444, 53, 443, 5353, 23, 123, 88, 137};
+/// Interprets the bytes of `reader` as the traffic of a flow after its client has sent `opening`. Each step is a
+/// control byte (bit 0 the direction, bits 1 to 3 the operation) and data after a 16-bit size.
+inline RecordScript make_fuzz_script(const FlowIdentity& identity, std::string_view opening, WireReader reader) {
   enum Operation : uint8_t { kGap = 1, kQuicFrames, kUpdate, kNextFlow };
-  WireReader reader(input);
-  const uint32_t selector = reader.read_integer(1);
-  FlowIdentity identity = make_identity((selector & 8) != 0 ? kUdp : kTcp, kPorts[selector % kPorts.size()]);
-  identity.is_midstream = selector >> 4 & 1;
   RecordScript script;
   uint32_t flow = script.start_flow(identity);
+  if (!opening.empty()) {
+    script.add_payload(flow, kToServer, opening);
+  }
   // Many tiny steps would cost time and find nothing new.
   for (int step = 0; step < 32 && reader.has_remaining(); ++step) {
     const uint32_t control = reader.read_integer(1);
@@ -40,6 +38,16 @@ inline RecordScript make_fuzz_script(ByteView input) {
   }
   script.end_flow(flow);
   return script;
+}
+
+/// The first byte selects the transport and the port.
+inline RecordScript make_fuzz_script(ByteView input) {
+  constexpr std::array<uint16_t, 8> kPorts{4444, 53, 443, 5353, 23, 123, 88, 137};
+  WireReader reader(input);
+  const uint32_t selector = reader.read_integer(1);
+  FlowIdentity identity = make_identity((selector & 8) != 0 ? kUdp : kTcp, kPorts[selector % kPorts.size()]);
+  identity.is_midstream = selector >> 4 & 1;
+  return make_fuzz_script(identity, "", reader);
 }
 
 }  // namespace eagerpipe

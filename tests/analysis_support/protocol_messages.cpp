@@ -93,6 +93,17 @@ std::string make_client_hello(std::string_view server_name, const std::vector<st
                               3);
 }
 
+std::string make_server_hello(bool is_tls13) {
+  const auto make_extension = [](uint16_t type, std::string_view content) {
+    return encode_integer(type, 2) + encode_vector(content, 2);
+  };
+  const std::string extensions = is_tls13 ? make_extension(43, "\3\4")
+                                          : make_extension(65281, "") + make_extension(11, "") + make_extension(23, "");
+  return '\2' + encode_vector("\3\3" + std::string(32, 'r') + encode_vector("", 1) +
+                                  encode_integer(is_tls13 ? 0x1301 : 49200, 2) + '\0' + encode_vector(extensions, 2),
+                              3);
+}
+
 std::string make_tls_record(std::string_view content, uint8_t content_type) {
   return encode_integer(content_type, 1) + "\3\1" + encode_vector(content, 2);
 }

@@ -20,6 +20,8 @@ std::string make_dns_answer(std::string_view name, const std::vector<std::string
 /// The handshake message of the JA4 specification's example, with GREASE values added.
 std::string make_client_hello(std::string_view server_name, const std::vector<std::string>& alpns = {"h2", "http/1.1"},
                               bool offers_early_data = false);
+/// Selects TLS 1.3, or else TLS 1.2 with the cipher suite 49200 and the extensions 65281, 11 and 23.
+std::string make_server_hello(bool is_tls13 = true);
 std::string make_tls_record(std::string_view content, uint8_t content_type = 22);
 
 /// One record with the bytes from `start` to `end` of a DTLS 1.2 ClientHello, which is otherwise make_client_hello's.

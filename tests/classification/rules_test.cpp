@@ -54,6 +54,7 @@ RecordScript make_client_hello_script(const Names& server_names) {
   for (const std::string& name : server_names) {
     const uint32_t flow = script.start_flow(make_identity(kTcp, 443, "10.0.0.1", "10.0.0.2", client_port++));
     script.add_payload(flow, kToServer, make_tls_record(make_client_hello(name)));
+    script.add_payload(flow, kToClient, make_tls_record(make_server_hello()));
   }
   return script;
 }
@@ -77,8 +78,9 @@ TEST(Rules, TestEventFieldsAndReportTheValuesThatMatched) {
                                                                                      {"10.0.0.1", "good.test"},
                                                                                      {"10.128.0.1", "b.bad.test"},
                                                                                      {"10.0.0.2", "ok.bad.test"}}) {
-    script.add_payload(script.start_flow(make_identity(kTcp, 443, client)), kToServer,
-                       make_tls_record(make_client_hello(name)));
+    const uint32_t flow = script.start_flow(make_identity(kTcp, 443, client));
+    script.add_payload(flow, kToServer, make_tls_record(make_client_hello(name)));
+    script.add_payload(flow, kToClient, make_tls_record(make_server_hello()));
   }
   const Events events = run_with_rules(kAlertHead + R"(event = ["tls", "quic"]
     when = { sni = { suffix = ".bad.test", not_prefix = "ok." }, src_ip = ["10.0.0.0/9", "fd00::/8"], dest_port = { min = 443, max = 444 }, ja3.hash.not_prefix = "x" })",

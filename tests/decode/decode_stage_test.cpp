@@ -144,7 +144,9 @@ TEST(DecodeStage, DropsMirroredEventsOfABusyStreamAndALateCopy) {
     for (uint16_t port = 1000; port < 1100; ++port) {
       FlowIdentity identity = make_identity(kTcp, port);
       identity.vlan_ids[0] = vlan_id;
-      script.add_payload(script.start_flow(identity), kToServer, make_tls_record(make_client_hello("a.test")));
+      const uint32_t flow = script.start_flow(identity);
+      script.add_payload(flow, kToServer, make_tls_record(make_client_hello("a.test")));
+      script.add_payload(flow, kToClient, make_tls_record(make_server_hello()));
     }
     script.advance_time(3);
   }
@@ -325,6 +327,9 @@ TEST(DecodeStage, TunnelsWithoutAResponseStopNoDecoding) {
     const uint32_t flow = script.start_flow(make_identity(kTcp, port));
     script.add_payload(flow, kToServer, make_request("CONNECT a.test:443"));
     script.add_payload(flow, kToServer, make_tls_record(make_client_hello("a.test")));
+  }
+  for (uint32_t flow = 0; flow < 100; ++flow) {
+    script.end_flow(flow);
   }
   const Events events = AnalysisPipeline({.decode = {{"max_buffered_bytes", 30'000}}}).run(script);
   EXPECT_EQ(select_events(events, "anomaly"), Events());

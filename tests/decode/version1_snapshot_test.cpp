@@ -70,12 +70,26 @@ Events set_earlier_entropy(Events events, const std::string& capture, uint32_t o
   return events;
 }
 
+/// A flow that release 0.1.0 has begun to decode gives no `ftp` events, and its `tls` event has been written
+/// without waiting for the server.
+Events remove_later_additions(Events events) {
+  std::erase_if(events, [](const nlohmann::json& event) { return event.contains("ftp"); });
+  for (nlohmann::json& event : events) {
+    if (event.contains("tls")) {
+      event["tls"].erase("version");
+      event["tls"].erase("ja3s");
+    }
+  }
+  std::ranges::stable_partition(events, [](const nlohmann::json& event) { return event.contains("tls"); });
+  return events;
+}
+
 TEST(Version1Snapshot, ContinuesWithTheResultOfAnUninterruptedRun) {
   const auto file = read_file(EAGERPIPE_SOURCE_DIRECTORY "/tests/decode/version1_snapshots.bin");
   ByteReader reader(to_bytes(file));
   std::string capture;
   reader(capture);
-  const Events expected = remove_chunk_positions(analyze_capture_once(capture));
+  const Events expected = remove_later_additions(remove_chunk_positions(analyze_capture_once(capture)));
   ASSERT_EQ(expected.size() - select_events(expected, "alert").size(), 17U);
 
   const auto reassembly = create_reassembly_stage("{}");
@@ -96,7 +110,7 @@ TEST(Version1Snapshot, ContinuesWithTheResultOfAnUninterruptedRun) {
     for (const TestChunk& chunk : make_chunks(capture.substr(offset), 50)) {
       outputs.push_back(decode_driver.run_chunk(reassembly_driver.run_chunk(chunk)));
     }
-    const Events actual = remove_chunk_positions(classify_records(outputs));
+    const Events actual = remove_later_additions(remove_chunk_positions(classify_records(outputs)));
     EXPECT_EQ(nlohmann::json::diff(set_earlier_entropy(expected, capture, offset), actual).dump(), "[]") << offset;
   }
   EXPECT_EQ(earlier_outputs.size(), 25U);

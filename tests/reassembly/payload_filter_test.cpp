@@ -24,9 +24,30 @@ TEST(PayloadFilter, ForwardsPrefixOfEncryptedProtocols) {
   const std::string bulk(50'000, 'x');
   const std::string client_hello = encode32(0x16030102) + encode16(0x0001) + encode8(0) + encode16(508);
   EXPECT_EQ(forward_segments({client_hello, bulk, bulk}).size(), 32768);
-  EXPECT_EQ(forward_segments({encode32(0x16030302) + encode16(0x0002), bulk}).size(), 512);
+  EXPECT_EQ(forward_segments({encode32(0x16030302) + encode16(0x000b), bulk}).size(), 512);
   EXPECT_EQ(forward_segments({"SSH-2.0-x\r\n", bulk}).size(), 1024);
   EXPECT_EQ(forward_segments({client_hello, bulk}, R"({"forward_payload": "all"})").size(), 50'009);
+}
+
+TEST(PayloadFilter, ForwardsTheHandshakeRecordsOfATlsServer) {
+  const auto make_record = [](uint8_t type, const std::string& content) {
+    return encode8(type) + encode16(0x0303) + encode16(content.size()) + content;
+  };
+  const std::string hello = make_record(22, encode8(2) + std::string(90, 'h'));
+  const std::string handshake = hello + make_record(22, std::string(9000, 'c')) + make_record(20, encode8(1));
+  const std::string data = make_record(23, std::string(16'000, 'x'));
+  EXPECT_EQ(forward_segments({handshake.substr(0, 1400), handshake.substr(1400) + data, data}),
+            handshake + data.substr(0, 6));
+  // The size of a record whose header spans segments is not known.
+  const std::string all = handshake + data + data + data;
+  EXPECT_EQ(forward_segments({all.substr(0, hello.size() + 2), all.substr(hello.size() + 2), data}).size(),
+            hello.size() + 65'536);
+}
+
+TEST(PayloadFilter, ForwardsHttpBodiesForFileHashes) {
+  const std::string post = "POST / HTTP/1.1\r\nContent-Length: 4\r\n\r\n";
+  EXPECT_EQ(forward_segments({post, "body"}), post);
+  EXPECT_EQ(forward_segments({post, "body"}, R"({"forward_payload": "files"})"), post + "body");
 }
 
 TEST(PayloadFilter, OmitsHttpBodiesOfKnownLength) {

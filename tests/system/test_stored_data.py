@@ -1,5 +1,7 @@
 """This build continues from the data that each release stored."""
 
+from typing import Any
+
 import eagerpipe
 import pytest
 from conftest import SOURCE_DIRECTORY, TIMEOUT_S, Cluster
@@ -22,8 +24,12 @@ def count_unread_bytes(cluster: Cluster, consumer_name: str) -> int:
     return sum(consumer["unread_bytes"] for consumer in consumers if consumer["name"] == consumer_name)
 
 
-def remove_timestamp(event: dict[str, object]) -> dict[str, object]:
-    return {key: value for key, value in event.items() if key != "timestamp"}
+def select_released_fields(event: dict[str, Any]) -> dict[str, Any]:
+    """Removes the timestamp, and the fields of a TLS server, which the releases lack."""
+    event = {key: value for key, value in event.items() if key != "timestamp"}
+    if "tls" in event:
+        event["tls"] = {key: value for key, value in event["tls"].items() if key not in ("version", "ja3s")}
+    return event
 
 
 @pytest.mark.parametrize("map_source", ["etcd", "disks"])
@@ -66,7 +72,7 @@ def test_continues_from_stored_data(start_cluster, tmp_path, release, map_source
         # The release could emit an event one chunk earlier, and gave a flow the time of the packet after its timeout.
         stored, new, expected = map(remove_positions, (stored, new, expected))
         assert new == expected[len(stored) :]
-        assert list(map(remove_timestamp, stored)) == list(map(remove_timestamp, expected[: len(stored)]))
+        assert list(map(select_released_fields, stored)) == list(map(select_released_fields, expected[: len(stored)]))
     for (name, generation), path in live_inputs.items():
         expected = analyze(path, "--stream", name)
         assert remove_positions(new_streams.pop((name, generation))) == remove_positions(expected)

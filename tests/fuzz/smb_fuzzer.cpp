@@ -1,0 +1,10 @@
+// Any SMB messages, with the checks of check_decoding.
+#include "tests/fuzz/check_decoding.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace eagerpipe;
+  check_decoding(
+      make_fuzz_script(make_identity(kTcp, 445), std::string("\0\0\0\4\xfdSMB", 8), WireReader({data, size})),
+      1U << 20);
+  return 0;
+}
