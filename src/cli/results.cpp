@@ -101,7 +101,8 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   command->add_option("--wait-streams", options->awaited_stream_count, "Follow until this many streams have ended")
       ->check(CLI::Range(0U, UINT32_MAX));
   command->add_option("--event-type", options->filter.event_types, "Only events of these types")->delimiter(',');
-  command->add_option("--host", options->filter.hosts, "Only events from or to these IP addresses")->delimiter(',');
+  command->add_option("--host", options->filter.hosts, "Only events from or to these IP addresses or CIDR ranges")
+      ->delimiter(',');
   command->add_option("--since", options->filter.since,
                       "Only events, and flows with packets, from this time on (ISO 8601, UTC)");
   command->add_option("--until", options->filter.until, "Only events, and flows with packets, before this time");

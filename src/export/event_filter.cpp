@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include "base/error.h"
@@ -18,13 +17,6 @@ absl::Time parse_time_option(const std::string& text, absl::Time default_time) {
     throw Error(ExitCode::kUsage, fmt::format("{:?} is not a time such as 2024-05-01 or 2024-05-01T13:30:00Z", text));
   }
   return *time;
-}
-
-/// Returns an empty string if `text` is no address.
-std::string parse_ip_address(const std::string& text) {
-  const bool is_ipv6 = text.find(':') != std::string::npos;
-  std::string address(is_ipv6 ? 16 : 4, '\0');
-  return ::inet_pton(is_ipv6 ? AF_INET6 : AF_INET, text.c_str(), address.data()) == 1 ? address : "";
 }
 
 std::vector<std::string_view> list_built_in_event_types() {
@@ -60,9 +52,11 @@ EventFilter::EventFilter(const EventFilterOptions& options)
   std::ranges::copy_if(event_types_, std::back_inserter(unknown_event_types_),
                        [](std::string_view event_type) { return !is_built_in_event_type(event_type); });
   for (const std::string& host : options.hosts) {
-    if (hosts_.emplace_back(parse_ip_address(host)).empty()) {
-      throw Error(ExitCode::kUsage, fmt::format("{:?} is not an IPv4 or IPv6 address", host));
+    const std::optional<AddressRange> range = AddressRange::parse(host);
+    if (!range) {
+      throw Error(ExitCode::kUsage, fmt::format("{:?} is not an IPv4 or IPv6 address or a CIDR range", host));
     }
+    hosts_.insert(*range);
   }
 }
 
@@ -74,7 +68,7 @@ bool EventFilter::matches(std::string_view line) {
     return false;
   }
   std::erase(unknown_event_types_, event_type);
-  if (!hosts_.empty() && !has_host(line, R"("src_ip":")") && !has_host(line, R"("dest_ip":")")) {
+  if (!hosts_.get_ranges().empty() && !has_host(line, R"("src_ip":")") && !has_host(line, R"("dest_ip":")")) {
     return false;
   }
   if (!has_time_range()) {
@@ -96,8 +90,8 @@ std::string EventFilter::describe_unknown_event_types() const {
 }
 
 bool EventFilter::has_host(std::string_view line, std::string_view field_prefix) const {
-  const std::string address = parse_ip_address(std::string(find_string_field(line, field_prefix)));
-  return std::ranges::find(hosts_, address) != hosts_.end();
+  const std::optional<AddressRange> address = AddressRange::parse(std::string(find_string_field(line, field_prefix)));
+  return address && hosts_.includes(*address);
 }
 
 }  // namespace eagerpipe

@@ -7,6 +7,8 @@
 
 #include <absl/time/time.h>
 
+#include "stages/classification/address_set.h"
+
 namespace eagerpipe {
 
 /// `text` is a date or time in ISO 8601, in UTC unless it has an offset.
@@ -29,7 +31,7 @@ class EventFilter {
   /// Throws Error (kUsage) if an address or a time is malformed, or the window is empty.
   explicit EventFilter(const EventFilterOptions& options);
 
-  bool matches_all() const { return event_types_.empty() && hosts_.empty() && !has_time_range(); }
+  bool matches_all() const { return event_types_.empty() && hosts_.get_ranges().empty() && !has_time_range(); }
   bool matches(std::string_view line);
   /// Names a selected type that is not built in and that no line so far has had, or is empty. A plugin can define any
   /// type, so only the results show whether one exists.
@@ -41,8 +43,7 @@ class EventFilter {
 
   std::vector<std::string> event_types_;
   std::vector<std::string> unknown_event_types_;
-  /// Addresses in binary, of 4 or 16 bytes.
-  std::vector<std::string> hosts_;
+  AddressSet hosts_;
   absl::Time since_;
   absl::Time until_;
 };

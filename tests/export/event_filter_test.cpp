@@ -24,6 +24,9 @@ TEST(EventFilter, ComparesAddressesByValue) {
   EXPECT_TRUE(matches({.hosts = {"2001:DB8::1"}}));
   EXPECT_TRUE(matches({.hosts = {"10.0.0.12"}}));
   EXPECT_FALSE(matches({.hosts = {"10.0.0.1", "10.0.0.9"}}));
+  EXPECT_TRUE(matches({.hosts = {"10.0.0.8/29"}}));
+  EXPECT_TRUE(matches({.hosts = {"2001:db8::/32"}}));
+  EXPECT_FALSE(matches({.hosts = {"10.0.0.0/29", "a00::/8"}}));
 }
 
 TEST(EventFilter, ReadsAnyJsonLayout) {
