@@ -18,9 +18,8 @@ inline bool is_of_other_history(const PartitionCopy& copy, const PartitionInfo& 
   if (copy.header.epoch < next_epoch) {
     return false;
   }
-  const PartitionCopy::Entries& entries = copy.get_entries();
-  const auto first_uncommitted = entries.upper_bound(committed_index);
-  return first_uncommitted != entries.begin() && std::prev(first_uncommitted)->second->fields.epoch >= next_epoch;
+  const std::vector<EntryIndex> last_indexes = copy.list_last_indexes(committed_index + 1, 1);
+  return !last_indexes.empty() && copy.find_entry(last_indexes[0])->fields.epoch >= next_epoch;
 }
 
 /// Whether the holder of `assignment` that has `current_path` and `last_index` lacks live entries that `copy` knows to

@@ -139,14 +139,16 @@ StepQueue::Result FollowerLink::continue_manifest(Session& session, Manifest& ma
                                                   int64_t& budget) {
   std::vector<EntryRun>& runs = manifest.runs;
   if (session.is_listing) {
-    const PartitionCopy::Entries& entries = transfers_.store.get_partition(session.partition).get_entries();
-    const auto end = entries.upper_bound(manifest.last_index);
-    auto entry = entries.lower_bound(runs.empty() ? 0 : runs.back().get_end_index());
-    for (; entry != end && budget > 0; ++entry, --budget) {
-      add_to_runs(runs, entry->first, entry->second->fields.epoch, entry->second->is_absent);
-    }
-    if (entry != end) {
-      return StepQueue::Result::kUnfinished;
+    const PartitionCopy& copy = transfers_.store.get_partition(session.partition);
+    for (const auto& [index, entry] : copy.get_entries(runs.empty() ? 0 : runs.back().get_end_index() - 1)) {
+      if (index > manifest.last_index) {
+        break;
+      }
+      if (budget <= 0) {
+        return StepQueue::Result::kUnfinished;
+      }
+      --budget;
+      add_to_runs(runs, index, entry->fields.epoch, entry->is_absent);
     }
     session.is_listing = false;
     handler_.on_manifest_listed(session.partition);

@@ -45,8 +45,8 @@ uint64_t count_prefix_bytes(const PartitionCopy& copy) {
     return 0;
   }
   uint64_t prefix_bytes = copy.used_bytes;
-  for (auto entry = copy.get_entries().upper_bound(gap.last_index); entry != copy.get_entries().end(); ++entry) {
-    prefix_bytes -= std::min(prefix_bytes, get_reservation_charge(entry->second->fields.payload_bytes));
+  for (const auto& [index, entry] : copy.get_entries(gap.last_index)) {
+    prefix_bytes -= std::min(prefix_bytes, get_reservation_charge(entry->fields.payload_bytes));
   }
   return prefix_bytes;
 }
@@ -93,7 +93,7 @@ class MappedLogShard final : public LogShard {
 
   void visit_recovered_entries(const std::function<void(const EntryView&, bool)>& visitor) const override {
     for (size_t partition = 0; partition < store_.get_partition_count(); ++partition) {
-      const PartitionCopy::Entries& entries = store_.get_partition(partition).get_entries();
+      const PartitionCopy::EntryScan entries = store_.get_partition(partition).get_entries();
       std::map<uint64_t, EntryIndex> released_ends;
       for (const auto& [index, entry] : entries) {
         for (size_t release_index = 0; release_index < entry->fields.release_count; ++release_index) {
@@ -186,10 +186,9 @@ class MappedLogShard final : public LogShard {
 
   bool visit_next_entries(PartitionId partition, EntryIndex& index, size_t max_count,
                           const EntryVisitor& visitor) const override {
-    // The visitor may finish entries, which invalidates iterators.
     const PartitionCopy& copy = store_.get_partition(partition);
-    for (EntryPointer entry = copy.find_next_entry(index); entry && entry->fields.index <= copy.header.committed_index;
-         entry = copy.find_next_entry(index)) {
+    for (auto entry = copy.peek_next_entry(index); entry && entry->fields.index <= copy.header.committed_index;
+         entry = copy.peek_next_entry(index)) {
       if (max_count-- == 0) {
         return false;
       }

@@ -33,21 +33,20 @@ ManifestComparison::ManifestComparison(const PartitionCopy& copy, Manifest manif
                                                                     : manifest_.committed_index + 1) {}
 
 bool ManifestComparison::compare_entries(int64_t& budget) {
-  const PartitionCopy::Entries& entries = copy_.get_entries();
-  auto first_unkept = entries.upper_bound(kept_index_);
+  auto first_unkept = copy_.peek_next_entry(kept_index_);
   const bool has_ended = scan_.visit_entries(manifest_, budget, [&](EntryIndex index, const EntryRun& run) {
     const uint32_t epoch = run.epoch;
-    const auto own = first_unkept == entries.end() || first_unkept->first == index ? first_unkept : entries.find(index);
+    const auto own = !first_unkept || first_unkept->fields.index >= index ? first_unkept : copy_.peek_next_entry(index - 1);
     const bool has_entry =
-        own != entries.end() && own->second->fields.epoch == epoch && index <= fork_index_.value_or(index);
-    if (has_entry && !own->second->is_corrupt) {
+        own && own->fields.index == index && own->fields.epoch == epoch && index <= fork_index_.value_or(index);
+    if (has_entry && !own->is_corrupt) {
       if (own != first_unkept) {
         dropped_ranges_.push_back({kept_index_ + 1, index});
       }
       kept_index_ = index;
-      first_unkept = std::next(own);
+      first_unkept = copy_.peek_next_entry(index);
       gap_ = missing_span_;
-      return own->second->is_absent && !run.is_absent && index >= first_payload_index_;
+      return own->is_absent && !run.is_absent && index >= first_payload_index_;
     }
     if (index > trusted_index_) {
       missing_span_ = missing_span_.unite({index, index, epoch});
@@ -58,7 +57,7 @@ bool ManifestComparison::compare_entries(int64_t& budget) {
     }
     return index > trusted_index_;
   });
-  if (has_ended && first_unkept != entries.end()) {
+  if (has_ended && first_unkept) {
     dropped_ranges_.push_back({kept_index_ + 1, UINT64_MAX});
   }
   return has_ended;

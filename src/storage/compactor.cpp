@@ -168,7 +168,7 @@ std::optional<Compactor::Victim> Compactor::choose_emptiest_segment(bool is_head
 bool Compactor::can_retain_segment(const Segment& segment, uint64_t header_bytes) const {
   // Writers that have reached the reserve would otherwise wait until a whole run of full segments is copied.
   const bool has_few_records =
-      segment.entry_ids.size() * kEntryChargeBytes + header_bytes <= segments_.get_segment_bytes() / kFewRecordsDivisor;
+      segment.entry_ids.get_count() * kEntryChargeBytes + header_bytes <= segments_.get_segment_bytes() / kFewRecordsDivisor;
   const size_t min_free_count = has_few_records ? kReservedSegmentCount : kMinRetentionFreeSegmentCount;
   // A file that is larger than a segment is left from a higher limit.
   return segment.durable_bytes <= segments_.get_segment_bytes() &&
@@ -190,7 +190,7 @@ void Compactor::plan_moves() {
   if (segment.live_bytes == 0) {
     return;
   }
-  auto& entry_ids = segment.entry_ids;
+  std::vector<EntryId> entry_ids = segment.entry_ids.decode_ids();
   std::ranges::sort(entry_ids);
   entry_ids.erase(std::unique(entry_ids.begin(), entry_ids.end()), entry_ids.end());
   for (const auto& [partition, index] : entry_ids) {

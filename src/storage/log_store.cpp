@@ -110,6 +110,9 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
       }
     }
   }
+  for (uint64_t sequence = segments_.get_head_sequence(); sequence < get_sequence(segments_.get_end_position()); ++sequence) {
+    segments_.get_segment(sequence).entry_ids.shrink_to_fit();
+  }
   // A crash has preceded apply_releases, which would have written these records.
   for (const EntryPointer& entry : log.late_releasing_entries) {
     if (partitions_[entry->fields.partition].find_entry(entry->fields.index) == entry) {
@@ -180,15 +183,11 @@ void LogStore::drop_entries(PartitionId partition, EntryIndex first_index, Entry
 
 size_t LogStore::drop_last_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index,
                                    size_t max_count) {
-  const PartitionCopy::Entries& entries = partitions_[partition].get_entries();
-  auto entry = entries.lower_bound(end_index);
-  size_t count = 0;
-  for (; count < max_count && entry != entries.begin() && std::prev(entry)->first >= first_index; ++count) {
-    --entry;
-  }
+  std::vector<EntryIndex> indexes = partitions_[partition].list_last_indexes(end_index, max_count);
+  std::erase_if(indexes, [&](EntryIndex index) { return index < first_index; });
   // The record also voids released entries in the range, which a restart could otherwise bring back.
-  drop_entries(partition, count < max_count ? first_index : entry->first, end_index);
-  return count;
+  drop_entries(partition, indexes.size() < max_count ? first_index : indexes.empty() ? end_index : indexes.back(), end_index);
+  return indexes.size();
 }
 
 void LogStore::apply_releases(const EntryPointer& entry) {
@@ -333,11 +332,7 @@ void LogStore::attach_payload(Entry& entry, Entry& payload) {
 }
 
 void LogStore::register_entry(const Entry& entry, LogPosition position) {
-  auto& entry_ids = segments_.get_segment(get_sequence(position)).entry_ids;
-  const std::pair id{entry.fields.partition, entry.fields.index};
-  if (entry_ids.empty() || entry_ids.back() != id) {
-    entry_ids.push_back(id);
-  }
+  segments_.get_segment(get_sequence(position)).entry_ids.add({entry.fields.partition, entry.fields.index});
 }
 
 void LogStore::remove_live_bytes(LogPosition position, size_t size) {
@@ -345,7 +340,7 @@ void LogStore::remove_live_bytes(LogPosition position, size_t size) {
   EAGERPIPE_CHECK(size <= segment.live_bytes);
   segment.live_bytes -= size;
   if (segment.live_bytes == 0) {
-    segment.entry_ids.clear();
+    segment.entry_ids = {};
   }
 }
 

@@ -10,13 +10,15 @@ namespace {
 
 /// Bounds the linear search of a release.
 constexpr size_t kMaxRecentEntryCount = 256;
+/// With fewer entries, packing would cost time and save little: most of them are released within seconds.
+constexpr size_t kMinBacklogEntryCount = 128;
+constexpr size_t kMinPackedGroupCount = 32;
+
+bool precedes(EntryIndex packed_index, const EntryPointer& unpacked) {
+  return packed_index != 0 && (unpacked == nullptr || packed_index < unpacked->fields.index);
+}
 
 }  // namespace
-
-const PartitionCopy::Entries& PartitionCopy::get_entries() const {
-  move_recent_entries();
-  return entries_;
-}
 
 void PartitionCopy::insert_into_trees(RecentEntry recent) const {
   max_tree_index_ = std::max(max_tree_index_, recent.index);
@@ -35,11 +37,16 @@ void PartitionCopy::move_recent_entries() const {
   }
 }
 
-/// Searches backwards, because commits and reads are near the end.
 std::vector<PartitionCopy::RecentEntry>::const_iterator PartitionCopy::find_recent_after(EntryIndex index) const {
-  return std::find_if(recent_entries_.crbegin(), recent_entries_.crend(),
-                      [index](const RecentEntry& recent) { return recent.index <= index; })
-      .base();
+  // Commits and reads are near the end, which prefetch_tail has loaded.
+  constexpr ptrdiff_t kMaxLinearCount = 8;
+  auto end = recent_entries_.cend();
+  for (const auto first = end - std::min(std::ssize(recent_entries_), kMaxLinearCount); end != first; --end) {
+    if (std::prev(end)->index <= index) {
+      return end;
+    }
+  }
+  return std::ranges::upper_bound(recent_entries_.cbegin(), end, index, {}, &RecentEntry::index);
 }
 
 std::optional<uint64_t> PartitionCopy::prefetch_entry(EntryIndex index) const {
@@ -55,14 +62,105 @@ std::optional<uint64_t> PartitionCopy::prefetch_entry(EntryIndex index) const {
 
 EntryPointer PartitionCopy::find_entry(EntryIndex index) const {
   if (index <= max_tree_index_) {
-    const auto entry = entries_.find(index);
-    return entry == entries_.end() ? nullptr : entry->second;
+    if (const auto entry = entries_.find(index); entry != entries_.end()) {
+      return entry->second;
+    }
+  } else if (const auto recent = find_recent_after(index - 1);
+             recent != recent_entries_.end() && recent->index == index) {
+    return recent->entry;
   }
-  const auto recent = find_recent_after(index - 1);
-  return recent == recent_entries_.end() || recent->index != index ? nullptr : recent->entry;
+  return has_packed_entries_after(index - 1) ? unpack_entry(index) : nullptr;
 }
 
 EntryPointer PartitionCopy::find_next_entry(EntryIndex index) const {
+  return choose_entry(has_packed_entries_after(index) ? packed_->find_next_index(index) : 0,
+                      find_next_unpacked_entry(index));
+}
+
+EntryPointer PartitionCopy::find_next_absent_entry(EntryIndex index) const {
+  if (absent_count_ == 0) {
+    return nullptr;
+  }
+  return choose_entry(has_packed_entries_after(index) ? packed_->find_next_absent_index(index) : 0,
+                      find_next_unpacked_absent_entry(index));
+}
+
+PartitionCopy::EntrySnapshot PartitionCopy::peek_next_entry(EntryIndex index) const {
+  const EntryIndex packed_index = has_packed_entries_after(index) ? packed_->find_next_index(index) : 0;
+  EntryPointer unpacked = find_next_unpacked_entry(index);
+  return precedes(packed_index, unpacked) ? packed_->copy_entry(packed_index) : std::move(unpacked);
+}
+
+std::vector<EntryIndex> PartitionCopy::list_last_indexes(EntryIndex end_index, size_t max_count) const {
+  move_recent_entries();
+  std::vector<EntryIndex> indexes;
+  for (auto entry = entries_.lower_bound(end_index); entry != entries_.begin() && indexes.size() < max_count;) {
+    indexes.push_back((--entry)->first);
+  }
+  if (packed_ != nullptr) {
+    packed_->list_last_indexes(end_index, max_count, indexes);
+    std::ranges::sort(indexes, std::greater());
+    indexes.resize(std::min(indexes.size(), max_count));
+  }
+  return indexes;
+}
+
+EntryPointer PartitionCopy::choose_entry(EntryIndex packed_index, EntryPointer unpacked) const {
+  return precedes(packed_index, unpacked) ? unpack_entry(packed_index) : std::move(unpacked);
+}
+
+EntryPointer PartitionCopy::unpack_entry(EntryIndex index) const {
+  EntryPointer entry = packed_->take_entry(index);
+  if (entry != nullptr) {
+    if (!recent_entries_.empty() && recent_entries_.front().index < index) {
+      move_recent_entries();
+    }
+    insert_into_trees({index, entry->fields.key, entry});
+    pack_entries();
+  }
+  return entry;
+}
+
+void PartitionCopy::pack_entries() const {
+  // The required growth keeps the time per entry constant, however many cannot be packed.
+  const size_t growth_count = packed_ == nullptr ? kMinBacklogEntryCount : kMinPackedGroupCount;
+  if (get_unpacked_count() < min_unpacked_count_ + std::max(growth_count, min_unpacked_count_ / 2)) {
+    return;
+  }
+  const auto is_cold = [this](const EntryPointer& entry) {
+    return entry.use_count() == 1 && entry->fields.release_count == 0 && !entry->is_corrupt &&
+           entry->fields.index <= header.committed_index;
+  };
+  std::vector<EntryPointer> cold_entries;
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    if (is_cold(entry->second)) {
+      indexes_by_key_.erase({entry->second->fields.key, entry->first});
+      absent_indexes_.erase(entry->first);
+      cold_entries.push_back(std::move(entry->second));
+      entry = entries_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+  for (RecentEntry& recent : recent_entries_) {
+    if (is_cold(recent.entry)) {
+      cold_entries.push_back(std::move(recent.entry));
+    }
+  }
+  std::erase_if(recent_entries_, [](const RecentEntry& recent) { return recent.entry == nullptr; });
+  min_unpacked_count_ = get_unpacked_count();
+  if (cold_entries.empty()) {
+    return;
+  }
+  if (packed_ == nullptr) {
+    packed_ = std::make_unique<PackedEntries>();
+    recent_entries_.shrink_to_fit();
+  }
+  max_packed_index_ = std::max(max_packed_index_, cold_entries.back()->fields.index);
+  packed_->insert_entries(cold_entries);
+}
+
+EntryPointer PartitionCopy::find_next_unpacked_entry(EntryIndex index) const {
   // Even `end` reads a node of the tree, which is a cache miss.
   if (index < max_tree_index_) {
     if (const auto entry = entries_.upper_bound(index); entry != entries_.end()) {
@@ -73,10 +171,7 @@ EntryPointer PartitionCopy::find_next_entry(EntryIndex index) const {
   return recent == recent_entries_.end() ? nullptr : recent->entry;
 }
 
-EntryPointer PartitionCopy::find_next_absent_entry(EntryIndex index) const {
-  if (absent_count_ == 0) {
-    return nullptr;
-  }
+EntryPointer PartitionCopy::find_next_unpacked_absent_entry(EntryIndex index) const {
   if (index < max_tree_index_) {
     if (const auto absent_index = absent_indexes_.upper_bound(index); absent_index != absent_indexes_.end()) {
       return entries_.at(*absent_index);
@@ -120,6 +215,7 @@ void PartitionCopy::mark_corrupt(Entry& entry) {
 }
 
 void PartitionCopy::insert(EntryPointer entry) {
+  pack_entries();
   absent_count_ += entry->is_absent ? 1 : 0;
   RecentEntry recent{entry->fields.index, entry->fields.key, std::move(entry)};
   if (recent_entries_.size() == kMaxRecentEntryCount ||
@@ -142,6 +238,20 @@ void PartitionCopy::remove_range(EntryIndex first_index, EntryIndex end_index, R
     on_removed(std::move(entry->second));
     entry = entries_.erase(entry);
   }
+  if (has_packed_entries_after(std::max<EntryIndex>(first_index, 1) - 1)) {
+    packed_->remove_range(first_index, end_index, [&](EntryPointer removed) {
+      forget_payload_state(*removed);
+      on_removed(std::move(removed));
+    });
+  }
+  complete_removal();
+}
+
+void PartitionCopy::complete_removal() {
+  min_unpacked_count_ = std::min(min_unpacked_count_, get_unpacked_count());
+  if (packed_ != nullptr && packed_->get_count() == 0) {
+    packed_.reset();
+  }
 }
 
 void PartitionCopy::apply_releases(const Entry& entry, RemovalHandler on_removed) {
@@ -157,16 +267,30 @@ void PartitionCopy::apply_releases(const Entry& entry, RemovalHandler on_removed
       take_entry(entries_.extract(keyed->second).mapped());
       keyed = indexes_by_key_.erase(keyed);
     }
-    for (RecentEntry& recent : recent_entries_) {
-      if (recent.key == release.key && recent.index < release.end_index) {
+    // An entry that replaces its predecessor finds that near the end, so few others move.
+    const auto is_released = [&](const RecentEntry& recent) {
+      return recent.key == release.key && recent.index < release.end_index;
+    };
+    auto end = std::ranges::find_if(recent_entries_, is_released);
+    for (RecentEntry& recent : std::span(end, recent_entries_.end())) {
+      if (is_released(recent)) {
         take_entry(recent.entry);
+      } else {
+        *end++ = std::move(recent);
       }
     }
-    std::erase_if(recent_entries_, [](const RecentEntry& recent) { return recent.entry == nullptr; });
-    for (EntryPointer& pointer : released) {
-      forget_payload_state(*pointer);
-      on_removed(std::move(pointer));
+    recent_entries_.erase(end, recent_entries_.end());
+    const auto remove_entry = [&](EntryPointer removed) {
+      forget_payload_state(*removed);
+      on_removed(std::move(removed));
+    };
+    if (packed_ != nullptr) {
+      packed_->apply_release(release, remove_entry);
     }
+    for (EntryPointer& pointer : released) {
+      remove_entry(std::move(pointer));
+    }
+    complete_removal();
   }
 }
 

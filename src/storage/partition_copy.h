@@ -1,5 +1,7 @@
 #pragma once
 
+#include <iterator>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -12,6 +14,7 @@
 #include "storage/branch_path.h"
 #include "storage/entry.h"
 #include "storage/index_gap.h"
+#include "storage/packed_entries.h"
 
 namespace eagerpipe {
 
@@ -27,13 +30,36 @@ struct CopyHeader {
   bool operator==(const CopyHeader&) const = default;
 };
 
-/// One holder's live entries of one partition, in memory. The newest are in a flat array: most are released from there,
-/// and never cost the cache misses of two B-trees (journal/data-path-cost.md).
+/// One holder's live entries of one partition, in memory, in three tiers. The newest are in a flat array: most are
+/// released from there, and never cost the cache misses of two B-trees (journal/data-path-cost.md). In a long backlog,
+/// those that nobody refers to are packed (journal/cold-entries.md). The others are in the B-trees.
+///
+/// The `find` methods unpack an entry, so it has only one EntryPointer's object at a time, which may be changed.
 class PartitionCopy {
  public:
-  using Entries = absl::btree_map<EntryIndex, EntryPointer>;
-  /// Gets each entry that is removed.
-  using RemovalHandler = absl::FunctionRef<void(EntryPointer)>;
+  /// Gets each entry that is removed. It must not use the copy's methods.
+  using RemovalHandler = PackedEntries::RemovalHandler;
+  /// It may or may not show later changes of the entry.
+  using EntrySnapshot = std::shared_ptr<const Entry>;
+
+  /// The live entries in index order, as pairs of index and snapshot. The copy may change meanwhile.
+  class EntryScan {
+   public:
+    EntryScan(const PartitionCopy& copy, EntryIndex index) : copy_(copy), item_(index, nullptr) { ++*this; }
+
+    EntryScan begin() const { return *this; }
+    static std::default_sentinel_t end() { return {}; }
+    bool operator==(std::default_sentinel_t /*end*/) const { return item_.second == nullptr; }
+    const std::pair<EntryIndex, EntrySnapshot>& operator*() const { return item_; }
+    void operator++() {
+      item_.second = copy_.peek_next_entry(item_.first);
+      item_.first = item_.second == nullptr ? 0 : item_.second->fields.index;
+    }
+
+   private:
+    const PartitionCopy& copy_;
+    std::pair<EntryIndex, EntrySnapshot> item_;
+  };
 
   CopyHeader header;
   /// What recovery would restore once `end_position` is durable.
@@ -46,9 +72,14 @@ class PartitionCopy {
   /// The charges of the live entries. Recovery sets it, and the LogStore maintains it.
   uint64_t used_bytes = 0;
 
-  /// For scans. An entry that is inserted later may be missing from the result.
-  const Entries& get_entries() const;
-  size_t get_entry_count() const { return entries_.size() + recent_entries_.size(); }
+  /// Starts after `index`.
+  EntryScan get_entries(EntryIndex index = 0) const { return {*this, index}; }
+  /// Like find_next_entry, but unpacks nothing.
+  EntrySnapshot peek_next_entry(EntryIndex index) const;
+  /// Returns the last `max_count` indexes of live entries below `end_index`, in descending order.
+  std::vector<EntryIndex> list_last_indexes(EntryIndex end_index, size_t max_count) const;
+  size_t get_entry_count() const { return get_unpacked_count() + (packed_ == nullptr ? 0 : packed_->get_count()); }
+  size_t get_unpacked_count() const { return entries_.size() + recent_entries_.size(); }
   /// Null if the entry is not live.
   EntryPointer find_entry(EntryIndex index) const;
   /// The first live entry after `index`, or null.
@@ -94,17 +125,33 @@ class PartitionCopy {
   /// Takes a removed entry out of the corrupt and the absent ones.
   void forget_payload_state(const Entry& entry);
   std::vector<RecentEntry>::const_iterator find_recent_after(EntryIndex index) const;
+  EntryPointer find_next_unpacked_entry(EntryIndex index) const;
+  EntryPointer find_next_unpacked_absent_entry(EntryIndex index) const;
+  /// Whether some packed entry may have an index above `index`.
+  bool has_packed_entries_after(EntryIndex index) const { return packed_ != nullptr && index < max_packed_index_; }
+  /// Returns the packed entry at `packed_index`, unless that is 0 or `unpacked` precedes it.
+  EntryPointer choose_entry(EntryIndex packed_index, EntryPointer unpacked) const;
+  /// Null if no packed entry has that index.
+  EntryPointer unpack_entry(EntryIndex index) const;
+  void complete_removal();
+  /// Packs the committed entries that nobody refers to, if enough have been added since the last time.
+  void pack_entries() const;
 
   /// Ascending. Their indexes are above `max_tree_index_`.
   mutable std::vector<RecentEntry> recent_entries_;
   /// The highest index that was ever in the trees.
   mutable EntryIndex max_tree_index_ = 0;
-  mutable Entries entries_;
+  mutable absl::btree_map<EntryIndex, EntryPointer> entries_;
   mutable absl::btree_set<std::pair<uint64_t, EntryIndex>> indexes_by_key_;
   /// Of the entries in the trees only.
   mutable absl::btree_set<EntryIndex> absent_indexes_;
   absl::btree_set<EntryIndex> corrupt_indexes_;
   size_t absent_count_ = 0;
+  /// Null unless the copy has a long backlog. Its indexes can lie between those of the other tiers.
+  mutable std::unique_ptr<PackedEntries> packed_;
+  mutable EntryIndex max_packed_index_ = 0;
+  /// The lowest count of unpacked entries since pack_entries last examined them.
+  mutable size_t min_unpacked_count_ = 0;
 };
 
 }  // namespace eagerpipe

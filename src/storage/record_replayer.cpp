@@ -14,7 +14,7 @@ void apply_committed_releases(PartitionCopy& partition, std::vector<EntryPointer
   std::vector<EntryPointer> releasing_entries;
   for (const auto& [index, entry] : partition.get_entries()) {
     if (index <= partition.header.committed_index && entry->fields.release_count > 0) {
-      releasing_entries.push_back(entry);
+      releasing_entries.push_back(partition.find_entry(index));
     }
   }
   for (const EntryPointer& entry : releasing_entries) {
@@ -156,7 +156,7 @@ void RecordReplayer::drop_entries(const DropRecord& drop) {
   apply_logged_commit(id);
   partition.remove_range(drop.first_index, drop.end_index, ignore_entry);
   // A dropped entry releases nothing.
-  PartitionCopy::Entries& releasing_entries = releasing_entries_[id];
+  auto& releasing_entries = releasing_entries_[id];
   releasing_entries.erase(releasing_entries.lower_bound(drop.first_index),
                           releasing_entries.lower_bound(std::max(drop.first_index, drop.end_index)));
   damage_.forget_entries(id, drop.first_index, drop.end_index);
@@ -211,7 +211,7 @@ void RecordReplayer::claim_fragments(Entry& entry) {
 /// that was never committed.
 void RecordReplayer::apply_logged_commit(PartitionId id) {
   PartitionCopy& partition = log_.partitions[id];
-  PartitionCopy::Entries& releasing_entries = releasing_entries_[id];
+  auto& releasing_entries = releasing_entries_[id];
   while (!log_.has_lost_records && !damage_.has_damage() && !releasing_entries.empty() &&
          releasing_entries.begin()->first <= partition.header.committed_index) {
     partition.apply_releases(*releasing_entries.begin()->second, ignore_entry);
@@ -221,11 +221,12 @@ void RecordReplayer::apply_logged_commit(PartitionId id) {
 
 void RecordReplayer::attach_payloads(PartitionCopy& partition) {
   std::vector<EntryIndex> reclaimed_indexes;
-  for (const auto& [index, entry] : partition.get_entries()) {
-    partition.used_bytes += entry->get_charge();
-    if (entry->is_absent) {
+  for (const auto& [index, snapshot] : partition.get_entries()) {
+    partition.used_bytes += snapshot->get_charge();
+    if (snapshot->is_absent || has_final_extents(*snapshot)) {
       continue;
     }
+    const EntryPointer entry = partition.find_entry(index);
     const auto [payload_bytes, is_damaged] = attach_extents(*entry);
     if (payload_bytes == entry->fields.payload_bytes) {
       continue;
@@ -243,6 +244,13 @@ void RecordReplayer::attach_payloads(PartitionCopy& partition) {
   for (const EntryIndex index : reclaimed_indexes) {
     partition.remove_range(index, index + 1, ignore_entry);
   }
+}
+
+bool RecordReplayer::has_final_extents(const Entry& entry) const {
+  const uint64_t size = entry.extents.empty() ? 0 : entry.extents.back().payload_offset + entry.extents.back().size;
+  return size == entry.fields.payload_bytes && std::ranges::none_of(entry.extents, [&](const Extent& extent) {
+           return fragments_.contains({entry.payload_id, extent.payload_offset});
+         });
 }
 
 std::pair<uint64_t, bool> RecordReplayer::attach_extents(Entry& entry) const {

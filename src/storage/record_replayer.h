@@ -45,6 +45,8 @@ class RecordReplayer {
   void claim_fragments(Entry& entry);
   void apply_logged_commit(PartitionId id);
   void attach_payloads(PartitionCopy& partition);
+  /// Whether `entry` has claimed all its fragments, and none of them has a later copy.
+  bool has_final_extents(const Entry& entry) const;
   /// Returns the size of the payload's intact prefix, and whether a damaged fragment ends it.
   std::pair<uint64_t, bool> attach_extents(Entry& entry) const;
   PartitionCopy& get_partition(PartitionId partition);
@@ -59,7 +61,7 @@ class RecordReplayer {
   /// These precede all others.
   Fragments retained_fragments_;
   /// By partition and index, the entries with releases that are not yet applied.
-  std::vector<PartitionCopy::Entries> releasing_entries_;
+  std::vector<absl::btree_map<EntryIndex, EntryPointer>> releasing_entries_;
 };
 
 }  // namespace eagerpipe

@@ -91,7 +91,7 @@ void Scrubber::repair_segment() {
 }
 
 void Scrubber::mark_payload_corrupt(LogPosition position) {
-  for (const auto& [partition, index] : segments_.get_segment(get_sequence(position)).entry_ids) {
+  for (const auto& [partition, index] : segments_.get_segment(get_sequence(position)).entry_ids.decode_ids()) {
     const EntryPointer entry = store_.get_partition(partition).find_entry(index);
     if (entry && std::ranges::count(entry->extents, position, &Extent::position) > 0) {
       store_.mark_corrupt(*entry);

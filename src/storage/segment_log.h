@@ -11,6 +11,7 @@
 #include "base/buffer_pool.h"
 #include "runtime/disk.h"
 #include "runtime/event_loop.h"
+#include "storage/entry_id_list.h"
 #include "storage/entry.h"
 #include "storage/recovery.h"
 #include "storage/segment_index.h"
@@ -25,7 +26,7 @@ struct Segment {
   /// The size of the extents and entry records that are still needed.
   uint64_t live_bytes = 0;
   /// Every finished entry that has live bytes here, and some that no longer have.
-  std::vector<std::pair<PartitionId, EntryIndex>> entry_ids;
+  EntryIdList entry_ids;
   /// Set when the segment is sealed.
   IndexLocation index;
   /// Of a retained segment's RetentionRecord.

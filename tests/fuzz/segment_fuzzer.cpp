@@ -157,7 +157,8 @@ class ImageBuilder {
 
 /// Only an entry that the start has not verified may turn out to be corrupt.
 void read_entries(Simulation& simulation, LogStore& store, PartitionId partition, bool is_verified) {
-  for (const auto& [index, entry] : store.get_partition(partition).get_entries()) {
+  for (const auto& [index, snapshot] : store.get_partition(partition).get_entries()) {
+    const EntryPointer entry = store.get_partition(partition).find_entry(index);
     for (size_t i = 0; i < entry->extents.size(); ++i) {
       const Extent extent = entry->extents[i];
       std::optional<size_t> size;
