@@ -36,7 +36,8 @@ bool ManifestComparison::compare_entries(int64_t& budget) {
   auto first_unkept = copy_.peek_next_entry(kept_index_);
   const bool has_ended = scan_.visit_entries(manifest_, budget, [&](EntryIndex index, const EntryRun& run) {
     const uint32_t epoch = run.epoch;
-    const auto own = !first_unkept || first_unkept->fields.index >= index ? first_unkept : copy_.peek_next_entry(index - 1);
+    const auto own =
+        !first_unkept || first_unkept->fields.index >= index ? first_unkept : copy_.peek_next_entry(index - 1);
     const bool has_entry =
         own && own->fields.index == index && own->fields.epoch == epoch && index <= fork_index_.value_or(index);
     if (has_entry && !own->is_corrupt) {

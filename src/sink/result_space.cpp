@@ -4,7 +4,6 @@
 #include <array>
 
 #include "base/error.h"
-#include "storage/log_space.h"
 
 namespace eagerpipe {
 namespace {
@@ -12,9 +11,6 @@ namespace {
 /// Retention shrinks from the configured time to 0 between these two fractions.
 constexpr double kFullRetentionFraction = 0.4;
 constexpr double kNoRetentionFraction = 0.6;
-/// A byte of the index counts as this many of the log, so retained results take at most a tenth of its capacity in
-/// memory.
-constexpr uint64_t kIndexByteWeight = 6;
 /// Above this fraction, a stream may have kStreamShare times the free space, so that lighter streams continue.
 constexpr double kStreamLimitFraction = 0.7;
 constexpr double kStreamShare = 0.5;
@@ -87,17 +83,31 @@ bool TenantAccounts::set_consumers(const std::vector<ConsumerInfo>& consumers) {
     return false;
   }
   consumers_ = consumers;
+  consumer_tenants_.clear();
+  consumer_ids_by_tenant_.clear();
+  for (const ConsumerInfo& consumer : consumers_) {
+    consumer_tenants_[consumer.id] = consumer.tenant;
+    consumer_ids_by_tenant_[consumer.tenant].push_back(consumer.id);
+  }
   for (auto& [tenant, account] : accounts_) {
     assign_consumers(tenant, account);
   }
   return true;
 }
 
-void TenantAccounts::set_connected_consumers(std::set<uint64_t> consumer_ids) {
-  connected_consumer_ids_ = std::move(consumer_ids);
-  for (auto& [tenant, account] : accounts_) {
-    update_connection_state(account);
+void TenantAccounts::set_connected(uint64_t consumer_id, bool is_connected) {
+  if (is_connected) {
+    connected_consumer_ids_.insert(consumer_id);
+  } else {
+    connected_consumer_ids_.erase(consumer_id);
   }
+  const auto tenant = consumer_tenants_.find(consumer_id);
+  if (tenant == consumer_tenants_.end()) {
+    return;
+  }
+  const auto [first, end] =
+      tenant->second.empty() ? std::pair(accounts_.begin(), accounts_.end()) : accounts_.equal_range(tenant->second);
+  std::for_each(first, end, [this](auto& entry) { update_connection_state(entry.second); });
 }
 
 void TenantAccounts::update_connection_state(TenantAccount& account) const {
@@ -107,9 +117,9 @@ void TenantAccounts::update_connection_state(TenantAccount& account) const {
 
 void TenantAccounts::assign_consumers(const std::string& tenant, TenantAccount& account) const {
   account.consumer_ids.clear();
-  for (const ConsumerInfo& consumer : consumers_) {
-    if (consumer.tenant.empty() || consumer.tenant == tenant) {
-      account.consumer_ids.push_back(consumer.id);
+  for (const std::string& name : std::set<std::string>{"", tenant}) {
+    if (const auto ids = consumer_ids_by_tenant_.find(name); ids != consumer_ids_by_tenant_.end()) {
+      account.consumer_ids.insert(account.consumer_ids.end(), ids->second.begin(), ids->second.end());
     }
   }
   update_connection_state(account);
@@ -150,13 +160,12 @@ SpaceClass choose_space_class(const LogUsage& usage) {
   return compute_used_fraction(usage) < kTenantLimitFraction ? SpaceClass::kData : SpaceClass::kRelease;
 }
 
-LogUsage weigh_index_memory(const LogUsage& usage, uint64_t mean_result_bytes) {
-  const uint64_t index_bytes = usage.used_bytes / (kEntryChargeBytes + mean_result_bytes) * kEntryChargeBytes;
-  return {std::max(usage.used_bytes, kIndexByteWeight * index_bytes), usage.capacity_bytes};
-}
-
 bool is_space_needed(const LogUsage& usage) {
   return compute_used_fraction(usage) > kFullRetentionFraction;
+}
+
+bool is_space_short(const LogUsage& usage) {
+  return compute_used_fraction(usage) >= kNoRetentionFraction;
 }
 
 Duration scale_retention(Duration retention, const LogUsage& usage) {

@@ -8,11 +8,19 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/time.h"
 #include "replication/replicated_log.h"
 #include "routing/cluster_map.h"
+#include "storage/log_space.h"
 
 namespace eagerpipe {
+
+/// The log space of entries with `payload_bytes` in all.
+inline uint64_t get_log_bytes(uint64_t payload_bytes, uint64_t entry_count = 1) {
+  return payload_bytes + entry_count * kEntryChargeBytes;
+}
 
 /// One tenant's results in the partitions that a shard leads. Sizes are bytes of log space.
 struct TenantAccount {
@@ -41,13 +49,17 @@ class TenantAccounts {
   const std::map<std::string, TenantAccount>& get_accounts() const { return accounts_; }
   /// Returns whether the consumers have changed.
   bool set_consumers(const std::vector<ConsumerInfo>& consumers);
-  void set_connected_consumers(std::set<uint64_t> consumer_ids);
+  bool has_consumer(uint64_t consumer_id) const { return consumer_tenants_.contains(consumer_id); }
+  void set_connected(uint64_t consumer_id, bool is_connected);
 
  private:
   void assign_consumers(const std::string& tenant, TenantAccount& account) const;
   void update_connection_state(TenantAccount& account) const;
 
   std::vector<ConsumerInfo> consumers_;
+  /// Two indexes of `consumers_`. The empty name stands for all tenants.
+  absl::flat_hash_map<uint64_t, std::string> consumer_tenants_;
+  absl::flat_hash_map<std::string, std::vector<uint64_t>> consumer_ids_by_tenant_;
   std::set<uint64_t> connected_consumer_ids_;
   std::map<std::string, TenantAccount> accounts_;
 };
@@ -70,11 +82,10 @@ bool is_line_too_large(const LogUsage& usage, const TenantAccount& tenant, uint6
 /// For a piece that find_space_shortage permits. In a nearly full log, it may use the reserve.
 SpaceClass choose_space_class(const LogUsage& usage);
 
-/// Each result also takes memory in the log's index. Returns the usage that decides the retention, which is higher than
-/// `usage` if results of `mean_result_bytes` are so small that this memory would be a large part of the log's size.
-LogUsage weigh_index_memory(const LogUsage& usage, uint64_t mean_result_bytes);
 /// Whether scale_retention shortens a retention.
 bool is_space_needed(const LogUsage& usage);
+/// Whether it shortens every retention to 0.
+bool is_space_short(const LogUsage& usage);
 /// Shortens the time for which data that nobody needs is kept, down to 0 well before any stream must wait for space.
 /// So the oldest data goes first, on every shard that shares a holder, without coordination.
 Duration scale_retention(Duration retention, const LogUsage& usage);

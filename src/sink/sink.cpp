@@ -16,8 +16,8 @@ constexpr Duration kReportDelay = 10ms;
 /// A consumer reads from every sink shard, so together they send it about one write in this time (journal/scale.md).
 constexpr Duration kResultIntervalPerShard = 200us;
 constexpr Duration kMaxResultInterval = 20ms;
-/// A release costs one entry per stream, so a partition has one every 5 s, or every 300 ms once a fifth of a holder's
-/// log is used and results could be copied forward.
+/// A release costs log entries, so a partition has one every 5 s. It has one every 300 ms while space is short, or
+/// while it grows quickly and a fifth of a holder's log is used, so that results could be copied forward.
 constexpr size_t kBusyReleaseIntervalCount = 3;
 constexpr size_t kIdleReleaseRoundCount = 16;
 /// These bound the work of one iteration and one query.
@@ -65,7 +65,7 @@ Sink::Sink(const ShardContext& context, ReplicatedLog& log, const SinkSettings& 
 }
 
 void Sink::apply_map() {
-  is_repairing_ = !std::ranges::all_of(context_.map.get().sink_partitions, &PartitionInfo::has_complete_backup);
+  repairing_nodes_.reset();
   size_t shard_count = 0;
   for (const NodeInfo& node : context_.map.get().nodes) {
     shard_count += node.role == kSinkRole && node.is_running() ? node.shards.size() : 0;
@@ -76,15 +76,31 @@ void Sink::apply_map() {
   // A consumer's identifier is the version of the first map that has it.
   const uint64_t previous_version = std::exchange(map_version_, context_.map.get().version);
   subscriptions_.review_consumers(have_consumers_changed ? 0 : previous_version + 1);
-  for (const auto& partition : partitions_) {
-    if (partition != nullptr) {
-      partition->record_ingress_recovery();
-      if (have_consumers_changed) {
-        partition->update_accounts();
-      }
+  for (size_t id = 0; id < partitions_.size(); ++id) {
+    if (partitions_[id] != nullptr && context_.map.get().ingress_partitions[id].history != 0) {
+      partitions_[id]->get_gaps().record_ingress_recovery();
+    }
+    if (partitions_[id] != nullptr && have_consumers_changed) {
+      partitions_[id]->update_accounts();
     }
   }
   retry_task_.schedule();
+}
+
+bool Sink::has_repairing_holder(PartitionId id) {
+  const std::vector<PartitionInfo>& assignments = context_.map.get().sink_partitions;
+  if (!repairing_nodes_) {
+    repairing_nodes_.emplace();
+    for (const PartitionInfo& assignment : assignments) {
+      if (!assignment.has_complete_backup()) {
+        for (const Holder& holder : assignment.holders) {
+          repairing_nodes_->insert(holder.shard.node);
+        }
+      }
+    }
+  }
+  return std::ranges::any_of(assignments[id].holders,
+                             [this](const Holder& holder) { return repairing_nodes_->contains(holder.shard.node); });
 }
 
 bool Sink::has_space_for_stream(PartitionId partition, const std::string& tenant) {
@@ -119,7 +135,7 @@ void Sink::cancel_loading(PartitionId id) {
 
 void Sink::on_partition_acquired(PartitionId id) {
   partitions_[id] = std::move(loading_partitions_.extract(id).mapped());
-  partitions_[id]->record_ingress_recovery();
+  partitions_[id]->get_gaps().record_ingress_recovery();
   retry_task_.schedule();
 }
 
@@ -139,7 +155,7 @@ void Sink::discard_partition(std::unique_ptr<ResultPartition> partition) {
 void Sink::destroy_lost_partitions() {
   // Most partitions are small, and those go together.
   for (size_t count = 0; count < kMaxReleaseCount && !lost_partitions_.empty(); lost_partitions_.pop_back()) {
-    count += lost_partitions_.back()->count_results_and_streams();
+    count += lost_partitions_.back()->count_blocks_and_streams();
   }
   if (!lost_partitions_.empty()) {
     destroy_task_.schedule();
@@ -156,7 +172,7 @@ void Sink::prefetch_for_commit(PartitionId id, uint64_t key, size_t depth) const
 
 void Sink::on_committed(PartitionId id, const EntryView& entry) {
   const ResultPartition::Commit commit = partitions_[id]->apply(entry);
-  if (commit.result != nullptr) {
+  if (commit.result) {
     result_count_ += commit.stream->committed.piece_index == 0 ? 1 : 0;
     result_bytes_ += entry.payload_bytes;
     subscriptions_.visit_tenant_readers(commit.stream->info.tenant, [&](Subscription& subscription) {
@@ -168,20 +184,15 @@ void Sink::on_committed(PartitionId id, const EntryView& entry) {
   } else if (commit.has_new_gap) {
     subscriptions_.visit_all([id](Subscription& subscription) { subscription.handle_new_gap(id); });
   }
-  if (commit.consumer_id != 0 && is_space_needed(compute_retention_usage(id))) {
-    release_later(*partitions_[id]);
+  if (commit.consumer_id != 0) {
+    const LogUsage usage = log_.get_usage(id);
+    if (is_space_short(usage) || (is_space_needed(usage) && partitions_[id]->is_release_due())) {
+      release_later(*partitions_[id]);
+    }
   }
   if (commit.stream != nullptr && commit.stream->route != nullptr) {
     commit.stream->route->handle_commit();
   }
-}
-
-LogUsage Sink::compute_retention_usage(PartitionId id) const {
-  const LogUsage usage = log_.get_usage(id);
-  // Only the results since this shard started have known sizes. A holder has about as many again in backups.
-  const uint64_t known_bytes = std::min(usage.used_bytes, 2 * (result_bytes_ + result_count_ * kEntryChargeBytes));
-  const LogUsage known = weigh_index_memory({known_bytes, usage.capacity_bytes}, result_bytes_ / (result_count_ + 1));
-  return {std::max(usage.used_bytes, known.used_bytes), usage.capacity_bytes};
 }
 
 void Sink::release_later(ResultPartition& partition) {
@@ -203,16 +214,16 @@ size_t Sink::release_when_writable(ResultPartition& partition, size_t max_count)
   const PartitionId id = partition.get_id();
   size_t count = 0;
   if (log_.is_writable(id)) {
-    const LogUsage usage = compute_retention_usage(id);
+    const LogUsage usage = log_.get_usage(id);
     EntryIndex max_index = UINT64_MAX;
     subscriptions_.visit_backlogged([&](Subscription& subscription) {
       subscription.retry_cursor(id);
       // Expiry alone is no reason to leave a gap in a read.
       max_index = is_space_needed(usage) ? max_index : std::min(max_index, subscription.get_active_position(id));
     });
-    partition.record_ingress_recovery();
+    partition.get_gaps().record_ingress_recovery();
     count = partition.release_results(scale_retention(settings_.retention, usage), max_index, max_count);
-    count += partition.renew_stream_entries(max_count - count);
+    count += partition.get_streams().renew_stream_entries(max_count - count);
     query_finished_streams(partition);
   }
   if (!log_.is_writable(id)) {
@@ -228,18 +239,18 @@ void Sink::query_finished_streams(ResultPartition& partition) {
   const Duration min_idle_time =
       std::max(scale_retention(settings_.tombstone_lifetime, log_.get_usage(id)), kMinIdleTime);
   const PartitionInfo& ingress = context_.map.get().ingress_partitions[id];
-  const bool may_have_lost_streams = ingress.history != 0 || partition.needs_unrouted_scan();
-  if (!(may_have_lost_streams || partition.has_idle_stream(min_idle_time)) || !ingress.get_primary().is_valid() ||
-      queries_.contains(id)) {
+  const bool may_have_lost_streams = ingress.history != 0 || partition.get_streams().needs_unrouted_scan();
+  if (!(may_have_lost_streams || partition.get_streams().has_idle_stream(min_idle_time)) ||
+      !ingress.get_primary().is_valid() || queries_.contains(id)) {
     return;
   }
   Link* const link = request_ingress_link(ingress.get_primary());
   if (link == nullptr) {
     return;
   }
-  FinishedStreamsQuery query{id, partition.take_idle_streams(min_idle_time, kMaxQueryStreamCount)};
+  FinishedStreamsQuery query{id, partition.get_streams().take_idle_streams(min_idle_time, kMaxQueryStreamCount)};
   if (may_have_lost_streams && query.stream_ids.empty()) {
-    query.stream_ids = partition.take_unrouted_streams(kMaxQueryStreamCount);
+    query.stream_ids = partition.get_streams().take_unrouted_streams(kMaxQueryStreamCount);
   }
   if (query.stream_ids.empty()) {
     return;
@@ -249,27 +260,27 @@ void Sink::query_finished_streams(ResultPartition& partition) {
         queries_.erase(partition.get_id());
         if (finished != nullptr) {
           end_lost_streams(partition, *finished);
-          partition.release_streams(*finished);
+          partition.get_streams().release_streams(*finished);
           query_finished_streams(partition);
           // The answer to a further query may bring another fence.
           if (!queries_.contains(partition.get_id())) {
-            partition.renew_stream_entries(kMaxReleaseCount);
+            partition.get_streams().renew_stream_entries(kMaxReleaseCount);
           }
         } else {
-          partition.restart_unrouted_scan();
+          partition.get_streams().restart_unrouted_scan();
         }
       });
 }
 
 void Sink::end_lost_streams(ResultPartition& partition, const FinishedStreams& finished) {
   for (const uint64_t stream_id : finished.stream_ids) {
-    SinkStream* const stream = partition.find_stream(stream_id);
+    SinkStream* const stream = partition.get_streams().find_stream(stream_id);
     if (stream == nullptr || stream->is_ended || stream->route != nullptr || stream->epoch >= finished.epoch) {
       continue;
     }
     // The released entry of a stream that has ended can reappear after a restart. The fence has passed its epoch.
     const bool is_unknown = std::ranges::count(finished.unknown_stream_ids, stream_id) > 0;
-    if (!is_unknown && !stream->is_unreleased && stream->epoch <= partition.get_fence()) {
+    if (!is_unknown && !stream->is_unreleased && stream->epoch <= partition.get_streams().get_fence()) {
       continue;
     }
     const ChunkInfo chunk{.sequence = stream->appended.sequence, .is_last = true, .is_quarantined = true};
@@ -291,7 +302,7 @@ void Sink::end_lost_streams(ResultPartition& partition, const FinishedStreams& f
     // The stream is not idle until its result is stored and released.
     stream->unlink();
     if (!stream->is_ended) {
-      partition.restart_unrouted_scan();
+      partition.get_streams().restart_unrouted_scan();
     }
   }
 }
@@ -346,7 +357,8 @@ void Sink::run_maintenance() {
        id += kBusyReleaseIntervalCount) {
     if (ResultPartition* partition = partitions_[id].get()) {
       const LogUsage usage = log_.get_usage(id);
-      if (usage.used_bytes > usage.capacity_bytes / 5 || (round + id) % kIdleReleaseRoundCount == 0) {
+      if ((round + id) % kIdleReleaseRoundCount == 0 || is_space_short(usage) ||
+          (usage.used_bytes > usage.capacity_bytes / 5 && partition->is_release_due())) {
         release_later(*partition);
       }
     }
@@ -363,7 +375,7 @@ nlohmann::json Sink::describe_status() const {
   for (const auto& partition : partitions_) {
     if (partition != nullptr) {
       partition->count_unread_bytes(unread_bytes);
-      stored_stream_count += partition->get_stream_count();
+      stored_stream_count += partition->get_streams().get_count();
     }
   }
   nlohmann::json consumers = nlohmann::json::array();

@@ -2,7 +2,10 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
+
+#include <absl/container/flat_hash_set.h>
 
 #include "routing/link_cache.h"
 #include "sink/finished_stream_query.h"
@@ -30,8 +33,8 @@ class Sink final : public Role, LogHandler {
   bool admit_resumption();
   void count_suspension() { ++suspension_count_; }
 
-  /// Some sink partition lacks its second copy, so backfills may fill the ports.
-  bool is_repairing() const { return is_repairing_; }
+  /// Whether a backfill may fill the ports of one of the partition's full holders.
+  bool has_repairing_holder(PartitionId id);
 
   // Each of these leads to SinkRoute::advance.
   void retry_when_writable(SinkRoute& route) { unwritable_routes_.push(route); }
@@ -63,7 +66,6 @@ class Sink final : public Role, LogHandler {
   void release_later(ResultPartition& partition);
   /// Releases a bounded number of results, and continues in the next iteration.
   void release_due_partitions();
-  LogUsage compute_retention_usage(PartitionId id) const;
   /// Logs the partition's pending cursors and its releases, or waits for on_log_writable. Returns the number of
   /// released results.
   size_t release_when_writable(ResultPartition& partition, size_t max_count);
@@ -82,10 +84,12 @@ class Sink final : public Role, LogHandler {
   std::map<PartitionId, std::unique_ptr<ResultPartition>> loading_partitions_;
   /// The routes that have claimed a stream.
   std::vector<WaitList<SinkRoute, ResultPartition>> routes_by_partition_;
-  /// Their destruction is spread over iterations, because it takes time in proportion to their results.
+  /// Their destruction is spread over iterations, because it takes time in proportion to their streams.
   std::vector<std::unique_ptr<ResultPartition>> lost_partitions_;
   uint64_t map_version_ = 0;
-  bool is_repairing_ = false;
+  /// The holders of the partitions that lack their second copy. Only an overload needs them, so they are listed on
+  /// demand.
+  std::optional<absl::flat_hash_set<NodeId>> repairing_nodes_;
   uint64_t maintenance_count_ = 0;
   /// The suspended routes that have resumed since the last maintenance.
   size_t resumption_count_ = 0;

@@ -29,7 +29,7 @@ SinkRoute::SinkRoute(Sink& sink, uint64_t id, std::unique_ptr<ChannelReceiver> i
 
 SinkRoute::~SinkRoute() {
   if (stream_ != nullptr) {
-    partition_->set_route(*stream_, nullptr);
+    partition_->get_streams().set_route(*stream_, nullptr);
   }
 }
 
@@ -123,7 +123,7 @@ bool SinkRoute::attach() {
   if (stream_ == nullptr && !(read_open_message() && claim_stream())) {
     return false;
   }
-  fence_index_ = fence_index_ == 0 ? partition_->append_stream_entry(*stream_) : fence_index_;
+  fence_index_ = fence_index_ == 0 ? partition_->get_streams().append_stream_entry(*stream_) : fence_index_;
   if (fence_index_ == 0) {
     // A periodic retry alone would always find the log taken by the routes that wait in this queue.
     if (!sink_.get_log().is_writable(partition_id_)) {
@@ -189,8 +189,9 @@ bool SinkRoute::claim_stream() {
     redirect();
     return false;
   }
-  const SinkStream* known_stream = partition_->find_stream(open_->stream_id);
-  if (open_->epoch <= std::max(partition_->get_fence(), known_stream ? known_stream->epoch : StreamEpoch{})) {
+  const SinkStream* known_stream = partition_->get_streams().find_stream(open_->stream_id);
+  if (open_->epoch <=
+      std::max(partition_->get_streams().get_fence(), known_stream ? known_stream->epoch : StreamEpoch{})) {
     reset_route("a newer route exists");
     return false;
   }
@@ -199,7 +200,7 @@ bool SinkRoute::claim_stream() {
     reset_route("the sink's log is full", RouteReset::Cause::kSinkFull);
     return false;
   }
-  SinkStream& stream = partition_->get_route_stream(*open_);
+  SinkStream& stream = partition_->get_streams().get_route_stream(*open_);
   if (stream.route != nullptr) {
     sink_.remove(*stream.route);
   }
@@ -215,7 +216,7 @@ bool SinkRoute::claim_stream() {
   if (const uint64_t origin_id = find_origin_id(open_->origins, stream.appended.sequence); origin_id != 0) {
     stream.origin_id = origin_id;
   }
-  partition_->set_route(stream, this);
+  partition_->get_streams().set_route(stream, this);
   sink_.add_to_partition(*this);
   stream_ = &stream;
   writer_.emplace(context, sink_.get_log(), *partition_, stream, open_->pipeline_version, std::move(open_->origins));
@@ -288,7 +289,7 @@ bool SinkRoute::must_yield(const ChannelItem& item) const {
   const auto begin = decode<ChunkBegin>(item.bytes.get_bytes());
   // The replication queue is first in, first out. Beyond this length it would delay the fences of new routes, and the
   // results of light streams, until their routes time out. Routes that wait here take turns instead.
-  const bool is_queue_full = queue_delay > kLoadControl.max_backlog_time && !sink_.is_repairing();
+  const bool is_queue_full = queue_delay > kLoadControl.max_backlog_time && !sink_.has_repairing_holder(partition_id_);
   return (begin.is_surplus || is_queue_full) && begin.chunk.sequence >= stream_->appended.sequence &&
          sink_.get_context().loop.get_time() - input_time_ < kLoadControl.max_replay_time;
 }

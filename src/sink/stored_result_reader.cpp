@@ -15,12 +15,12 @@ StoredResultReader::Outcome StoredResultReader::read_result(uint64_t sequence,
   }
   while (read_ == nullptr) {
     if (!piece_) {
-      const ResultRecord* next = find_next_piece(sequence);
-      if (next == nullptr || next->sequence > sequence) {
+      const std::optional<ResultRecord> next = find_next_piece(sequence);
+      if (!next || next->sequence > sequence) {
         piece_count_ = 0;
         return Outcome::kDeleted;
       }
-      piece_ = *next;
+      piece_ = next;
       offset_ = 0;
       if (!next->continues_line) {
         lines_.take_unfinished_line();
@@ -43,9 +43,9 @@ StoredResultReader::Outcome StoredResultReader::read_result(uint64_t sequence,
   return Outcome::kPending;
 }
 
-const ResultRecord* StoredResultReader::find_next_piece(uint64_t sequence) {
-  const ResultRecord* record = nullptr;
-  while ((record = partition_.find_next_result(stream_.info.tenant, index_)) != nullptr &&
+std::optional<ResultRecord> StoredResultReader::find_next_piece(uint64_t sequence) {
+  std::optional<ResultRecord> record;
+  while ((record = partition_.find_next_result(stream_.info.tenant, index_)) &&
          (record->stream != &stream_ || record->sequence < sequence)) {
     index_ = record->index;
   }

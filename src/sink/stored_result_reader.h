@@ -24,7 +24,7 @@ class StoredResultReader {
 
  private:
   /// The stream's first piece after `index_`, from result `sequence` on.
-  const ResultRecord* find_next_piece(uint64_t sequence);
+  std::optional<ResultRecord> find_next_piece(uint64_t sequence);
 
   ReplicatedLog& log_;
   const ResultPartition& partition_;

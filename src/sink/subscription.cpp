@@ -200,9 +200,10 @@ void Subscription::commit_cursor(const PartitionCursor& cursor) {
 }
 
 void Subscription::append_cursor(PartitionId partition, PendingCursor& cursor) {
-  if (!cursor.is_appended && request_.consumer_id <= sink_.get_context().map.get().version &&
-      check_consumer().empty()) {
-    cursor.is_appended = sink_.find_partition(partition)->append_cursor(request_.consumer_id, cursor.index);
+  // review_consumer has checked a consumer that the map knows.
+  if (!cursor.is_appended && request_.consumer_id <= sink_.get_context().map.get().version) {
+    cursor.is_appended =
+        sink_.find_partition(partition)->get_cursors().append_cursor(request_.consumer_id, cursor.index);
   }
   if (!cursor.is_appended) {
     has_unlogged_cursors_ = true;
@@ -412,13 +413,13 @@ void Subscription::start_transfers() {
 std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultPartition& partition, Reader& reader) {
   const PartitionId id = partition.get_id();
   advance_time_ = sink_.get_context().loop.get_time();
-  const ResultRecord* result = partition.find_next_result(request_.tenant, reader.position);
-  std::optional<ResultsMissing> missing = partition.find_next_gap(request_.tenant, reader.position);
-  const EntryIndex result_index = result == nullptr ? UINT64_MAX : result->index;
+  const std::optional<ResultRecord> result = partition.find_next_result(request_.tenant, reader.position);
+  std::optional<ResultsMissing> missing = partition.get_gaps().find_next_gap(request_.tenant, reader.position);
+  const EntryIndex result_index = result ? result->index : UINT64_MAX;
   if (reader.rolled_back_index != 0 && !missing && result_index > reader.rolled_back_index) {
     // If the reader has passed that index, a gap has told it.
     if (const EntryIndex index = std::exchange(reader.rolled_back_index, 0); index >= reader.position) {
-      missing = partition.report_rollback(request_.tenant, index);
+      missing = partition.get_gaps().report_rollback(result_index);
     }
   }
   const EntryIndex index = std::min(result_index, missing ? missing->cursor.index : UINT64_MAX);

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
 #include <span>
 #include <vector>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
@@ -141,7 +141,7 @@ class Subscription final : public WaitListHook<>, LinkHandler, SenderHandler {
   std::set<PartitionId> caught_up_partitions_;
   std::set<PartitionId> unavailable_partitions_;
 
-  std::map<PartitionId, PendingCursor> pending_cursors_;
+  absl::btree_map<PartitionId, PendingCursor> pending_cursors_;
   bool has_unlogged_cursors_ = false;
   CursorsCommitted committed_cursors_;
   Task task_;

@@ -28,7 +28,7 @@ void SubscriptionIndex::index_request(Subscription& subscription) {
   readers_by_tenant_[request.tenant].push_back(&subscription);
   if (request.consumer_id != 0) {
     readers_by_consumer_[request.consumer_id].push_back(&subscription);
-    update_connected_consumers();
+    accounts_.set_connected(request.consumer_id, true);
   }
 }
 
@@ -37,16 +37,8 @@ void SubscriptionIndex::remove(uint64_t id) {
   const Subscription* subscription = node.mapped().get();
   erase_reader(readers_by_tenant_, subscription->get_request().tenant, subscription);
   if (erase_reader(readers_by_consumer_, subscription->get_request().consumer_id, subscription)) {
-    update_connected_consumers();
+    accounts_.set_connected(subscription->get_request().consumer_id, false);
   }
-}
-
-void SubscriptionIndex::update_connected_consumers() {
-  std::set<uint64_t> consumer_ids;
-  for (const auto& [consumer_id, readers] : readers_by_consumer_) {
-    consumer_ids.insert(consumer_ids.end(), consumer_id);
-  }
-  accounts_.set_connected_consumers(std::move(consumer_ids));
 }
 
 void SubscriptionIndex::visit_all(Visitor visitor) {

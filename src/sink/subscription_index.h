@@ -48,8 +48,6 @@ class SubscriptionIndex {
  private:
   using Readers = std::vector<Subscription*>;
 
-  void update_connected_consumers();
-
   TenantAccounts& accounts_;
   std::map<uint64_t, std::unique_ptr<Subscription>> subscriptions_;
   /// The empty name stands for all tenants.

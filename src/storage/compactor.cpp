@@ -167,8 +167,8 @@ std::optional<Compactor::Victim> Compactor::choose_emptiest_segment(bool is_head
 
 bool Compactor::can_retain_segment(const Segment& segment, uint64_t header_bytes) const {
   // Writers that have reached the reserve would otherwise wait until a whole run of full segments is copied.
-  const bool has_few_records =
-      segment.entry_ids.get_count() * kEntryChargeBytes + header_bytes <= segments_.get_segment_bytes() / kFewRecordsDivisor;
+  const bool has_few_records = segment.entry_ids.get_count() * kEntryChargeBytes + header_bytes <=
+                               segments_.get_segment_bytes() / kFewRecordsDivisor;
   const size_t min_free_count = has_few_records ? kReservedSegmentCount : kMinRetentionFreeSegmentCount;
   // A file that is larger than a segment is left from a higher limit.
   return segment.durable_bytes <= segments_.get_segment_bytes() &&

@@ -110,7 +110,8 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
       }
     }
   }
-  for (uint64_t sequence = segments_.get_head_sequence(); sequence < get_sequence(segments_.get_end_position()); ++sequence) {
+  for (uint64_t sequence = segments_.get_head_sequence(); sequence < get_sequence(segments_.get_end_position());
+       ++sequence) {
     segments_.get_segment(sequence).entry_ids.shrink_to_fit();
   }
   // A crash has preceded apply_releases, which would have written these records.
@@ -186,7 +187,11 @@ size_t LogStore::drop_last_entries(PartitionId partition, EntryIndex first_index
   std::vector<EntryIndex> indexes = partitions_[partition].list_last_indexes(end_index, max_count);
   std::erase_if(indexes, [&](EntryIndex index) { return index < first_index; });
   // The record also voids released entries in the range, which a restart could otherwise bring back.
-  drop_entries(partition, indexes.size() < max_count ? first_index : indexes.empty() ? end_index : indexes.back(), end_index);
+  drop_entries(partition,
+               indexes.size() < max_count ? first_index
+               : indexes.empty()          ? end_index
+                                          : indexes.back(),
+               end_index);
   return indexes.size();
 }
 

@@ -100,7 +100,8 @@ bool PackedRunCursor::read_row() {
   } else if (entry_.is_absent) {
     entry_.payload_id = EntryRecord::kAbsentPayloadId;
   } else {
-    entry_.extents.push_back({entry_.record_position - payload_bytes, 0, payload_bytes, read_fixed<uint32_t>(position)});
+    entry_.extents.push_back(
+        {entry_.record_position - payload_bytes, 0, payload_bytes, read_fixed<uint32_t>(position)});
     entry_.payload_id = entry_.extents[0].position - kFragmentHeaderBytes;
   }
   read_metadata(position, flags);

@@ -61,7 +61,9 @@ class PackedRunCursor {
     uint32_t size = 0;
   };
 
-  ByteView get_metadata(const Template& source) const { return ByteView(metadata_).subspan(source.offset, source.size); }
+  ByteView get_metadata(const Template& source) const {
+    return ByteView(metadata_).subspan(source.offset, source.size);
+  }
   /// Returns the count of templates if none is similar enough.
   size_t find_template(const Entry& entry) const;
   void read_layout(const uint8_t*& position);

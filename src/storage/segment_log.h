@@ -11,8 +11,8 @@
 #include "base/buffer_pool.h"
 #include "runtime/disk.h"
 #include "runtime/event_loop.h"
-#include "storage/entry_id_list.h"
 #include "storage/entry.h"
+#include "storage/entry_id_list.h"
 #include "storage/recovery.h"
 #include "storage/segment_index.h"
 

@@ -99,7 +99,8 @@ class PackedCopyTest : public testing::TestWithParam<uint64_t> {
 
   void insert_entry() {
     // Some entries arrive out of order, as in a backfill.
-    const EntryIndex index = random_() % 30 == 0 ? draw_index() + 1 : last_index_ + 1 + random_() % 10 * (random_() % 2);
+    const EntryIndex index =
+        random_() % 30 == 0 ? draw_index() + 1 : last_index_ + 1 + random_() % 10 * (random_() % 2);
     if (const auto [position, is_new] = model_.emplace(index, make_random_entry(index, random_)); is_new) {
       copy_.insert(std::make_shared<Entry>(position->second));
       last_index_ = std::max(last_index_, index);
