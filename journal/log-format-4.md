@@ -100,7 +100,8 @@ metadata without waiting, and replication walks all entries for a manifest. The 
 - a sink that loads a partition from its stream and cursor entries, without visiting each result;
 - totals per partition and key in each index, so that a start reads those and not the items.
 
-The last step also removes the start's cost per entry. It needs a further record type, and no conversion.
+The last step also removes the start's cost per entry. It needs a further record type, and no conversion. The goal was later reached
+[without any of these](cold-entries.md).
 
 ## Room for the packet archive
 
