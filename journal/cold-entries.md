@@ -1,0 +1,51 @@
+# Memory for unread results
+
+## Problem
+
+A consumer's outage fills the sink's log, and each live entry was a heap object on every holder: 249 to 302 bytes per result, or 130 GB for a 4 TB disk.
+The primary had 64 bytes more for its own record. The goal was 32.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Read cold descriptors from the segments' indexes on demand | Manifests, elections, a failover's loading, compaction and subscriptions would all have to wait for a disk. Not built. |
+| Compress runs of entries with zstd | I estimate 20 bytes per row too, but each access would decode a whole run. |
+| Runs per key | A release would drop whole runs, but each search by index would visit every tenant. |
+| **Runs by index, whose rows are differences; unpack an entry when somebody needs it** | Chosen. No format changes, and every method of the log still answers at once. |
+
+## The log: `PackedRun`
+
+A row has flags, the payload's size, the distance to the previous record, the payload's checksum, and the bytes in which its metadata differs from a **template**.
+The log knows nothing of streams, but the closest template is the stream's previous result, and the two differ in two bytes: sequence and time. A run has at most
+256 rows or 4 KB, and its rows never change. Removing one sets a bit.
+
+Reads, transfers and the compactor share an `Entry`, and some change it. So `find_entry` removes the row and returns an ordinary object, which is packed again once nobody
+refers to it. Scans take snapshots instead. One cursor per partition makes accesses in index order take constant time.
+
+A partition starts packing at 128 entries. A busy ingress partition has about 50, which are released within seconds, so it pays nothing. Entries that release others are
+never packed; there is one per stream, cursor and tenant.
+
+A segment's list of its entries stores differences too: 2 to 5 bytes instead of 16.
+
+## The sink: `ResultIndex`
+
+A record is 8 bytes of bit fields, relative to its block of up to 1,024 and to a template per stream. Fixed rows keep the binary search by index, and the sums of
+unread bytes. A value that does not fit starts a new block or template.
+
+## Measurements
+
+Two sinks with results of 2.9 kB from 8 streams, on tmpfs. The figures are the growth from 218,000 to 872,000 entries, in one run.
+
+| Bytes per entry | Before | After |
+| --- | --- | --- |
+| Resident, after a restart | 249 to 302 | 22 |
+| Allocated, after a restart | | 19 |
+
+The rule that shortened the retention of small results, to bound their memory, is deleted.
+
+What still grows with the results is the time of a start and of a failover, which both visit every entry. A partition with many streams also gains less, because each run
+has a template per stream: I count 20 bytes more per result at 73 streams per partition, as with 300,000 streams in 4,096 partitions.
+
+**Wrong guess:** a row should use any template that saves bytes. Results of different streams differ in about 17 bytes, so all streams shared one template, and changed it
+back and forth: 47 bytes per row. A row now starts its own template beyond 7.
