@@ -6,7 +6,7 @@
 
 namespace eagerpipe {
 
-/// A bounded queue from one thread to another.
+/// A bounded queue from one thread to another. If it is never full, it may have any number of either.
 template <class Element>
 class BlockingQueue {
  public:

@@ -41,6 +41,11 @@ class CaptureScanner {
 
   /// Returns the index in `chunk` at which its last whole record ends, or 0.
   size_t scan(ByteView chunk);
+  /// Replaces `scan` of intact pcap packets, for a caller that needs only the headers, the count and the damage.
+  void skip_packets(ByteView chunk, uint64_t packet_count, size_t last_record_bytes) {
+    reader_.skip_packets(chunk, last_record_bytes);
+    packet_count_ += packet_count;
+  }
   /// Looks ahead in the next chunk, which has whole records, for the first packet that is later than `max_time_ns`.
   TimeSplit split_after_time(ByteView chunk, int64_t max_time_ns) const;
 

@@ -3,7 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "capture/input_prefetch.h"
+
 namespace eagerpipe {
+namespace {
+
+/// Of the reads that pass the end of a chunk.
+constexpr size_t kMaxReadBytes = 256U << 10;
+
+}  // namespace
 
 MutableByteView ChunkCutter::get_space(size_t size) {
   if (start_ > 0) {
@@ -14,7 +22,7 @@ MutableByteView ChunkCutter::get_space(size_t size) {
   }
   if (end_ + size > std::max<size_t>(buffer_.capacity(), chunk_bytes_ / 2) && end_ <= chunk_bytes_) {
     // Doubling would leave a chunk too small a part of the buffer for extract_bytes.
-    buffer_.reserve(chunk_bytes_ + 2 * size);
+    buffer_.reserve(chunk_bytes_ + 2 * std::min(size, kMaxReadBytes));
   }
   buffer_.resize(std::max(buffer_.size(), end_ + size));
   return MutableByteView(buffer_).subspan(end_, size);
@@ -51,9 +59,13 @@ bool ChunkCutter::scan_records(CaptureReader::InputState open_state) {
       if (!reader_.read_item(input, is_finished_ ? CaptureReader::InputState::kEnded : open_state, item)) {
         return false;
       }
-      next_extent_ = Extent{item.get_end_offset(), std::max(item.record.size, 1U), item.outcome.has_value()};
+      next_extent_ = Extent{item.get_end_offset(), std::max(item.record.size, 1U), item.outcome.has_value(),
+                            item.outcome == CaptureParser::Outcome::kPacket &&
+                                item.record.kind == CaptureFramer::Kind::kPcapPacket && item.damage.empty()};
+      prefetch_input(input, item.bytes.size());
     }
     if (next_extent_->end_offset <= offset_ + boundary_ - start_) {
+      has_other_items_ = true;
       continue;
     }
     const size_t size = taken_bytes_ + boundary_ - start_;
@@ -62,6 +74,9 @@ bool ChunkCutter::scan_records(CaptureReader::InputState open_state) {
     }
     const size_t end = start_ + next_extent_->end_offset - offset_;
     boundary_ = next_extent_->is_record ? end : std::min(end, boundary_ + chunk_bytes_ - size);
+    ++plain_packet_count_;
+    last_record_bytes_ = next_extent_->required_bytes;
+    has_other_items_ |= !next_extent_->is_plain_packet;
     if (boundary_ < end) {
       return true;
     }
@@ -69,7 +84,10 @@ bool ChunkCutter::scan_records(CaptureReader::InputState open_state) {
 }
 
 ChunkCutter::Chunk ChunkCutter::cut(bool is_last) {
-  const Chunk chunk{ByteView(buffer_).subspan(start_, boundary_ - start_), offset_, is_last};
+  const Chunk chunk{ByteView(buffer_).subspan(start_, boundary_ - start_), offset_, is_last,
+                    has_other_items_ ? 0 : plain_packet_count_, last_record_bytes_};
+  plain_packet_count_ = 0;
+  has_other_items_ = false;
   offset_ += chunk.bytes.size();
   start_ = boundary_;
   taken_bytes_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -24,6 +25,9 @@ class ChunkCutter {
     /// Position of the first byte in the input.
     uint64_t offset = 0;
     bool is_last = false;
+    /// If `take_chunk` has returned only intact pcap packets, their number; otherwise 0.
+    uint32_t plain_packet_count = 0;
+    uint32_t last_record_bytes = 0;
   };
 
   /// `chunk_bytes` is from 1 to kMaxChunkBytes.
@@ -38,6 +42,8 @@ class ChunkCutter {
   /// left.
   void finish() { is_finished_ = true; }
 
+  /// Does the work of `take_chunk` for the input so far, while that is in the cache. It keeps the space of `get_space`.
+  void scan_input() { scan_records(CaptureReader::InputState::kOpen); }
   /// Returns the next full chunk, if there is one. Call it until it returns nothing.
   std::optional<Chunk> take_chunk();
 
@@ -53,6 +59,8 @@ class ChunkCutter {
 
   /// Bytes that were added and not yet returned in a chunk.
   size_t get_buffered_bytes() const { return end_ - start_; }
+  /// How many more bytes the current chunk can take.
+  size_t get_missing_bytes() const { return chunk_bytes_ - std::min<size_t>(chunk_bytes_, get_buffered_bytes()); }
   ByteView peek_buffered_bytes() const { return ByteView(buffer_).subspan(start_, end_ - start_); }
 
  private:
@@ -67,6 +75,7 @@ class ChunkCutter {
     /// The space that it needs in a chunk that is not empty.
     uint32_t required_bytes = 0;
     bool is_record = false;
+    bool is_plain_packet = false;
   };
 
   CaptureReader reader_;
@@ -79,6 +88,10 @@ class ChunkCutter {
   size_t end_ = 0;
   /// What take_part has returned of the current chunk.
   size_t taken_bytes_ = 0;
+  /// The current chunk's intact pcap packets, and whether it has anything else.
+  uint32_t plain_packet_count_ = 0;
+  bool has_other_items_ = false;
+  uint32_t last_record_bytes_ = 0;
   uint64_t offset_ = 0;
   bool is_finished_ = false;
   bool has_returned_last_ = false;

@@ -34,6 +34,8 @@ class InputReader {
 
   /// read_once would not read the descriptor.
   bool has_buffered_input() const { return is_format_known_ && (!unread_.empty() || may_have_output_); }
+  /// The next read would return the descriptor's next bytes.
+  bool is_plain() const { return is_format_known_ && !is_compressed() && unread_.empty(); }
   bool is_compressed() const { return decompressor_ != nullptr; }
   /// The input so far ends inside compressed data.
   bool is_inside_frame() const { return decompressor_ != nullptr && !decompressor_->is_between_frames; }

@@ -4,10 +4,12 @@
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
+#include <unistd.h>
 
 #include "base/error.h"
 #include "capture/chunk_cutter.h"
 #include "capture/input_reader.h"
+#include "capture/parallel_read.h"
 #include "cli/commands.h"
 #include "cli/lane_option.h"
 #include "cli/standard_output.h"
@@ -98,6 +100,11 @@ void run_analyze(const AnalyzeOptions& options) {
             : pipeline->process_chunk(stream, info, chunk->bytes, print_result);
       ++info.sequence;
       continue;
+    }
+    if (const int descriptor = reader.get_descriptor(); lanes && reader.is_plain()) {
+      // For a pipe, each of these calls fails and changes nothing.
+      const ByteView bytes = read_chunk_in_parallel(descriptor, ::lseek(descriptor, 0, SEEK_CUR), cutter);
+      ::lseek(descriptor, static_cast<off_t>(bytes.size()), SEEK_CUR);
     }
     size_t size = 0;
     try {

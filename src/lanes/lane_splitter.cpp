@@ -3,6 +3,8 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "base/prefetch.h"
+#include "capture/input_prefetch.h"
 #include "stages/reassembly/frame_check_sequence.h"
 #include "stages/reassembly/time_jump_buffer.h"
 
@@ -18,7 +20,8 @@ constexpr uint32_t kJumpPacketCount = 300;
 /// Only incomplete datagrams accumulate, so forgetting all of them costs just those that are in progress.
 constexpr size_t kMaxDatagramCount = 1U << 18;
 constexpr size_t kMaxTailBytes = kMaxRecordBytes - sizeof(RecordHeader) - sizeof(LaneRecord);
-constexpr size_t kPrefetchEntryCount = 4;
+constexpr size_t kPrefetchEntryCount = 3;
+constexpr size_t kMaxPrefetchBytes = 1536;
 
 /// `index` is 0 for the source, and 1 for the destination.
 uint64_t hash_address(const DecodedPacket& packet, size_t index) {
@@ -52,7 +55,8 @@ size_t LaneChunk::Reader::read_bytes(MutableByteView destination) {
   MutableByteView rest = destination;
   while (!rest.empty() && !entries_.empty()) {
     const Entry& entry = entries_.front();
-    __builtin_prefetch(entries_[std::min(kPrefetchEntryCount, entries_.size() - 1)].tail);
+    const Entry& later = entries_[std::min(kPrefetchEntryCount, entries_.size() - 1)];
+    prefetch_bytes(later.tail, std::min(later.header.size - kHeadBytes, kMaxPrefetchBytes));
     size_t size = entry.header.size;
     if (offset_ == 0 && size <= rest.size()) [[likely]] {
       std::memcpy(rest.data(), &entry, kHeadBytes);
@@ -94,10 +98,7 @@ void LaneSplitter::split_round(Round& round) {
   const auto state = round.chunk.is_last ? CaptureReader::InputState::kEnded : CaptureReader::InputState::kPaused;
   ByteView input = round.bytes;
   for (CaptureReader::Item item; reader_.read_item(input, state, item);) {
-    // The next headers' positions are unknown, and another core has written these lines.
-    for (size_t offset = 0; offset < std::min<size_t>(item.bytes.size(), 2048); offset += 64) {
-      __builtin_prefetch(input.data() + std::min(4096 - offset, input.size()));
-    }
+    prefetch_input(input, item.bytes.size());
     add_item(item, round);
   }
   flush_early_fragments(round);

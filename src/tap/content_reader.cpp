@@ -31,14 +31,18 @@ size_t ContentReader::read_at(uint64_t offset, MutableByteView destination) cons
 
 size_t ContentReader::read_bytes(MutableByteView destination, bool is_size_known) {
   const ByteView bytes = destination.first(read_at(offset_, destination));
-  append_bytes(head_, bytes.first(std::min(bytes.size(), kWindowBytes - head_.size())));
   is_overwritten_ |= is_size_known && bytes.size() < destination.size();
+  return accept_bytes(bytes) ? bytes.size() : 0;
+}
+
+bool ContentReader::accept_bytes(ByteView bytes) {
+  append_bytes(head_, bytes.first(std::min(bytes.size(), kWindowBytes - head_.size())));
   // The check follows the read, so the bytes cannot be of a later content.
   if (check_overwritten()) {
-    return 0;
+    return false;
   }
   advance(bytes);
-  return bytes.size();
+  return true;
 }
 
 void ContentReader::advance(ByteView bytes) {

@@ -43,6 +43,8 @@ class ContentReader {
   /// Fills `destination` unless the file ends first, and returns the number of bytes; 0 once the file is overwritten.
   /// With `is_size_known`, the file had these bytes, so an earlier end is a truncation.
   size_t read_bytes(MutableByteView destination, bool is_size_known);
+  /// Takes the next bytes, which the caller has just read by itself. Returns false once the file is overwritten.
+  bool accept_bytes(ByteView bytes);
   /// Passes bytes that find_nonzero_end has found to be 0. A writer may have filled them since.
   void skip_zeros(size_t size);
   /// Looks ahead. Returns the offset after some byte that is not 0, preferably near `preferred_offset`, or nothing if

@@ -11,6 +11,7 @@
 #include "capture/capture_scanner.h"
 #include "capture/chunk_cutter.h"
 #include "capture/input_reader.h"
+#include "capture/parallel_read.h"
 #include "client/stream_checksum.h"
 #include "tap/content_reader.h"
 
@@ -35,8 +36,11 @@ struct FileSource::OpenFile {
   InputPosition position;
 };
 
-FileSource::FileSource(std::string path, uint32_t chunk_bytes, bool is_memory_scarce)
-    : path_(std::move(path)), chunk_bytes_(chunk_bytes), is_memory_scarce_(is_memory_scarce) {
+FileSource::FileSource(std::string path, uint32_t chunk_bytes, bool is_memory_scarce, bool reads_in_parallel)
+    : path_(std::move(path)),
+      chunk_bytes_(chunk_bytes),
+      is_memory_scarce_(is_memory_scarce),
+      reads_in_parallel_(reads_in_parallel) {
   open_descriptor();
   if (is_memory_scarce_) {
     descriptor_ = FileDescriptor();
@@ -68,6 +72,10 @@ std::optional<InputChunk> FileSource::read_chunk() {
   }
   std::optional<ChunkCutter::Chunk> cut;
   while (!(cut = file_->cutter.take_chunk())) {
+    if (reads_in_parallel_ && file_->reader.is_plain()) {
+      file_->content.accept_bytes(
+          read_chunk_in_parallel(descriptor_.get(), file_->content.get_offset(), file_->cutter));
+    }
     size_t size = 0;
     try {
       size = file_->reader.read(file_->cutter.get_space(kReadBytes));
@@ -82,7 +90,11 @@ std::optional<InputChunk> FileSource::read_chunk() {
     size > 0 ? file_->cutter.commit(size) : file_->cutter.finish();
   }
   InputChunk chunk{.start = file_->position, .preamble = file_->scanner.encode_preamble(), .is_last = cut->is_last};
-  file_->scanner.scan(cut->bytes);
+  if (cut->plain_packet_count > 0 && !file_->scanner.has_damage()) {
+    file_->scanner.skip_packets(cut->bytes, cut->plain_packet_count, cut->last_record_bytes);
+  } else {
+    file_->scanner.scan(cut->bytes);
+  }
   chunk.end = file_->position = {.offset = cut->offset + cut->bytes.size(),
                                  .checksum = extend_stream_checksum(chunk.start.checksum, cut->offset, cut->bytes),
                                  .packet_count = file_->scanner.get_packet_count()};

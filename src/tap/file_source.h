@@ -14,7 +14,7 @@ class FileSource final : public ChunkSource {
  public:
   /// `is_memory_scarce` is for many inputs: it frees the read buffer after each chunk, and keeps the file open only
   /// between its first and its last chunk. Throws Error if it cannot be opened.
-  FileSource(std::string path, uint32_t chunk_bytes, bool is_memory_scarce);
+  FileSource(std::string path, uint32_t chunk_bytes, bool is_memory_scarce, bool reads_in_parallel);
   ~FileSource() override;
 
   std::optional<InputChunk> read_chunk() override;
@@ -31,6 +31,7 @@ class FileSource final : public ChunkSource {
   std::string path_;
   uint32_t chunk_bytes_;
   bool is_memory_scarce_;
+  bool reads_in_parallel_;
   FileDescriptor descriptor_;
   /// The device and the inode.
   std::optional<std::pair<uint64_t, uint64_t>> file_id_;

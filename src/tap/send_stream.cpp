@@ -34,7 +34,8 @@ SendStream::SendStream(const Context& context, SendInput input)
       store_(context.location, input_.stream_name, {context.settings.spool_bytes, context.settings.chunk_bytes},
              *context.reporter) {
   if (!input_.live_input) {
-    file_ = std::make_unique<FileSource>(input_.path, context.settings.chunk_bytes, context.is_memory_scarce);
+    file_ = std::make_unique<FileSource>(input_.path, context.settings.chunk_bytes, context.is_memory_scarce,
+                                         context.settings.lane_count > 1);
   } else if (input_.live_input->kind == LiveInput::Kind::kStream) {
     siblings_ = std::make_shared<SiblingStreams>(input_.stream_name, [&context](const std::string& name) {
       return SpoolStore::has_spool(context.location, name);

@@ -315,6 +315,12 @@ void CaptureReader::skip_to(uint64_t offset) {
   tail_ = {};
 }
 
+void CaptureReader::skip_packets(ByteView packets, size_t last_record_bytes) {
+  offset_ += packets.size();
+  last_seconds_ = get_framer().load<uint32_t>(packets.last(last_record_bytes).data());
+  std::ranges::copy(packets.last(tail_.size()), tail_.begin());
+}
+
 void CaptureReader::save(ByteWriter& writer) const {
   writer(offset_, is_searching_, Bytes(buffer_.begin() + buffer_start_, buffer_.end()), parser_);
 }

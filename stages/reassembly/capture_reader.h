@@ -54,6 +54,9 @@ class CaptureReader {
   /// Discards the buffered bytes. The next input is at `offset`.
   void skip_to(uint64_t offset);
 
+  /// Passes intact pcap packets that another reader has read. No bytes may be buffered.
+  void skip_packets(ByteView packets, size_t last_record_bytes);
+
   /// Where the next item starts, unless the last one was cut.
   uint64_t get_offset() const { return offset_; }
   /// The bytes that were taken from the input.

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "capture/chunk_cutter.h"
+
+namespace eagerpipe {
+
+/// Adds the rest of the cutter's current chunk from `offset` of a plain file, and returns those bytes. One core copies
+/// only about 20 Gb/s from the page cache, so several threads read while the caller's scans the records.
+///
+/// It adds less, or nothing, at the end of the file, at an error and for a small rest, which an ordinary read handles.
+ByteView read_chunk_in_parallel(int descriptor, uint64_t offset, ChunkCutter& cutter);
+
+}  // namespace eagerpipe
