@@ -11,6 +11,7 @@ identifier by which other notes cite it.
 - [Where the time goes](where-the-time-goes.md)
 - [Capacity](capacity.md)
 - [One stream in lanes](lanes.md)
+- [Summaries of a flood](floods.md)
 - [Scale](scale.md)
 - [The main job on 200 machines](full-size.md)
 - [Figures of scale before 0.2.0](scale-before-0.2.0.md)

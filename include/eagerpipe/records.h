@@ -35,6 +35,7 @@ enum class RecordType : uint16_t {
   kTcpPosition = 9,
   kCaptureDrops = 10,
   kFirstFlow = 11,
+  kFloodSummary = 12,
   /// Types from here to kFirstPluginType belong to the built-in stages after `reassembly`.
   kFirstAnalysisType = 64,
   kFirstPluginType = 1024,
@@ -262,6 +263,30 @@ struct CaptureDropsRecord {
   static constexpr RecordType kType = RecordType::kCaptureDrops;
 
   uint64_t packet_count = 0;
+};
+
+/// Unanswered flows of a flood that have no records of their own.
+struct FloodSummaryRecord {
+  static constexpr RecordType kType = RecordType::kFloodSummary;
+
+  int64_t time_ns = 0;
+  /// The earliest and the latest packet timestamp.
+  int64_t start_ns = INT64_MAX;
+  int64_t end_ns = 0;
+  uint64_t flow_count = 0;
+  /// Indexed by Direction, and counted as in DirectionCounters.
+  std::array<uint64_t, 2> packet_counts{};
+  std::array<uint64_t, 2> byte_counts{};
+  /// Of the first flow. The flags say which values differ in another.
+  IpAddress client_address{};
+  IpAddress server_address{};
+  uint16_t server_port = 0;
+  uint8_t ip_version = 4;
+  uint8_t protocol = 0;
+  uint8_t has_several_clients = 0;
+  uint8_t has_several_servers = 0;
+  uint8_t has_several_ports = 0;
+  uint8_t has_several_protocols = 0;
 };
 
 /// Only in a lane, for `decode`: the earliest start of a flow so far, in any lane.

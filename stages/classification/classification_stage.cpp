@@ -95,6 +95,10 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
       write_event(record.get_body<EventRecord>(), record.get_tail<EventRecord>(), output);
     } else if (record.type == FlowFeaturesRecord::kType) {
       write_flow(record.get_body<FlowFeaturesRecord>(), output);
+    } else if (record.type == FloodSummaryRecord::kType) {
+      const auto summary = record.get_body<FloodSummaryRecord>();
+      write_flood_members(summary, begin_line(summary.time_ns, "flow_summary"));
+      end_line(output);
     } else if (record.type == ChunkSummaryRecord::kType) {
       chunk_summary_ = record.get_body<ChunkSummaryRecord>();
       if (const ByteView tail = record.get_tail<ChunkSummaryRecord>(); tail.size() >= sizeof input_range_) {

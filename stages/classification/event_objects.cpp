@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "stages/classification/flow_identity.h"
 #include "stages/events/json_limits.h"
 #include "stages/events/text.h"
 
@@ -192,6 +193,31 @@ bool is_valid_custom_event(std::string_view event_type, std::string_view json_ob
          json_object.starts_with('{') &&
          std::ranges::none_of(to_bytes(json_object), [](uint8_t byte) { return byte < ' '; }) &&
          is_storable_json(json_object);
+}
+
+void write_flood_members(const FloodSummaryRecord& summary, JsonWriter& json) {
+  const size_t address_bytes = summary.ip_version == 4 ? 4 : 16;
+  if (summary.has_several_clients == 0) {
+    json.write_key("src_ip").write_address(ByteView(summary.client_address).first(address_bytes));
+  }
+  if (summary.has_several_servers == 0) {
+    json.write_key("dest_ip").write_address(ByteView(summary.server_address).first(address_bytes));
+  }
+  if (summary.has_several_ports == 0) {
+    json.write_key("dest_port").write_integer(summary.server_port);
+  }
+  if (summary.has_several_protocols == 0) {
+    json.write_key("proto").write_name(get_ip_protocol_name(summary.protocol));
+  }
+  json.write_key("flow_summary").begin_object();
+  json.write_key("flow_count").write_integer(summary.flow_count);
+  json.write_key("pkts_toserver").write_integer(summary.packet_counts[kToServer]);
+  json.write_key("pkts_toclient").write_integer(summary.packet_counts[kToClient]);
+  json.write_key("bytes_toserver").write_integer(summary.byte_counts[kToServer]);
+  json.write_key("bytes_toclient").write_integer(summary.byte_counts[kToClient]);
+  json.write_key("start").write_timestamp(summary.start_ns);
+  json.write_key("end").write_timestamp(summary.end_ns);
+  json.end_object();
 }
 
 void write_flow_times(const FlowCounters& counters, JsonWriter& json) {

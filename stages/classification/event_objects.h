@@ -31,4 +31,7 @@ void write_alert_members(const AlertRule& rule, const RuleInput& input, JsonWrit
 void write_chunk_object(const ChunkInfo& chunk, const ChunkSummaryRecord& summary, uint32_t pipeline_version,
                         JsonWriter& json);
 
+/// Writes the endpoints that the flows share, and the object `flow_summary`.
+void write_flood_members(const FloodSummaryRecord& summary, JsonWriter& json);
+
 }  // namespace eagerpipe

@@ -1,2 +1,2 @@
-eagerpipe_add_library(reassembly fmt::fmt nlohmann_json::nlohmann_json OpenSSL::Crypto PkgConfig::xxhash absl::flat_hash_set
+eagerpipe_add_library(reassembly fmt::fmt nlohmann_json::nlohmann_json OpenSSL::Crypto PkgConfig::xxhash absl::flat_hash_map absl::flat_hash_set
   ZLIB::ZLIB)

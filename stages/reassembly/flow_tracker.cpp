@@ -24,6 +24,8 @@ constexpr size_t kMaxEarlySegmentCount = 1024;
 constexpr size_t kMaxHeldSegmentCount = 256;
 /// Both copies of a SYN are retransmitted within this time.
 constexpr int64_t kMaxHoldNs = 5 * kSecondNs;
+/// A flood begins when the unanswered flows exceed the settings' rate by this many seconds of it.
+constexpr uint64_t kFloodBurstSecondCount = 4;
 /// After this much input without a packet of its own, a flow has probably left the L2 cache.
 constexpr uint64_t kColdFlowInputBytes = 512U << 10;
 
@@ -76,18 +78,48 @@ void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& or
       time_ns < context_.convert_clock_to_time(timeout_clock_ns_)) [[unlikely]] {
     context_.count_anomaly(Anomaly::kLatePacket);
   }
-  dispatch_packet(packet, origin, time_ns);
+  dispatch_packet(packet, origin, time_ns, true);
   limit_early_segments();
   while (get_flow_bytes() > context_.get_settings().get_max_flow_bytes()) [[unlikely]] {
     evict_flows();
   }
 }
 
-void FlowTracker::dispatch_packet(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
+bool FlowTracker::detect_flood() {
+  if (flood_ != nullptr) {
+    return true;
+  }
+  const uint64_t rate = context_.get_settings().max_unanswered_flows_per_s;
+  const auto second = static_cast<uint32_t>(context_.get_clock_ns() / kSecondNs);
+  unanswered_count_ -=
+      std::min<uint64_t>(unanswered_count_, rate * (second - std::exchange(unanswered_second_, second)));
+  if (++unanswered_count_ > rate * kFloodBurstSecondCount) [[unlikely]] {
+    unanswered_count_ = 0;
+    flood_ = std::make_unique<FloodFilter>(context_);
+  }
+  return flood_ != nullptr;
+}
+
+void FlowTracker::track_without_wait(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
+  dispatch_packet(packet, origin, time_ns, false);
+}
+
+void FlowTracker::expire_waiting_packets(bool is_final) {
+  if (!flood_->expire_packets(std::bind_front(&FlowTracker::track_without_wait, this), is_final)) {
+    flood_.reset();
+  }
+}
+
+void FlowTracker::dispatch_packet(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns,
+                                  bool may_wait) {
   const auto ports = get_key_ports(packet);
   const uint8_t source_index = get_source_index(packet, ports);
   const FlowKey key = make_flow_key(packet, ports, source_index);
   Flow* found = flows_.find(key, source_index, packet, time_ns);
+  if (found == nullptr && may_wait && detect_flood()) [[unlikely]] {
+    flood_->add_packet(key, packet, origin, time_ns, std::bind_front(&FlowTracker::track_without_wait, this));
+    return;
+  }
   if (found != nullptr && packet.protocol == kTcp &&
       (!is_ordinary_segment(*found, found->get_direction(source_index), packet) || found->has_held_segments()))
       [[unlikely]] {
@@ -103,7 +135,12 @@ void FlowTracker::dispatch_packet(const DecodedPacket& packet, const PacketOrigi
   Flow& flow = found == nullptr ? create_flow(key, source_index, packet, time_ns, packet.sequence_number) : *found;
   const bool is_cold = found != nullptr && origin.last_offset - flow.counters.last_offset >= kColdFlowInputBytes;
   cold_packet_permille_ += (is_cold ? 31 : 0) - cold_packet_permille_ / 32;
+  const auto& [client, server] = flow.counters.directions;
+  const bool was_answered = is_answered(packet.protocol, client, server);
   change_flow(flow, [&] { add_to_flow(flow, source_index, packet, origin, time_ns); });
+  if (!was_answered && unanswered_count_ > 0 && is_answered(packet.protocol, client, server)) {
+    --unanswered_count_;
+  }
   if (flow.last_packet_clock_ns - flow.last_update_clock_ns >= kUpdateIntervalNs && !flow.is_closed() &&
       !flow.has_waiting_segments()) [[unlikely]] {
     flow.last_update_clock_ns = flow.last_packet_clock_ns;
@@ -191,7 +228,7 @@ void FlowTracker::start_parallel_flow(Flow& flow) {
     track_packet(parallel, first.source_index, packet, first.origin, first.time_ns);
   });
   for (const CandidateSegment& segment : std::span(segments).subspan(1)) {
-    dispatch_packet(segment.decode_segment(), segment.origin, segment.time_ns);
+    track_without_wait(segment.decode_segment(), segment.origin, segment.time_ns);
   }
 }
 
@@ -537,6 +574,7 @@ void FlowTracker::remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason) 
   emit_flow_end(*flow, reason);
   free_indexes_.push_back(flow->index);
   if (timers_.empty()) {  // An idle stream keeps nothing of its busiest time.
+    unanswered_count_ = 0;
     flows_ = decltype(flows_)();
     timers_ = std::vector<Timer>();
     free_indexes_ = std::vector<uint32_t>();
@@ -576,6 +614,9 @@ void FlowTracker::evict_flows() {
 }
 
 bool FlowTracker::shut_down_flow() {
+  if (flood_ != nullptr) {
+    expire_waiting_packets(true);
+  }
   if (timers_.empty()) {
     return false;
   }
@@ -643,6 +684,26 @@ void FlowTracker::save(ByteWriter& writer) const {
     timer.flow->save(writer);
   }
   writer(timeout_clock_ns_);
+}
+
+void FlowTracker::save_flood_state(ByteWriter& writer) const {
+  if (has_flows()) {
+    writer(unanswered_count_, unanswered_second_, flood_ != nullptr);
+  }
+  if (flood_ != nullptr) {
+    flood_->save(writer);
+  }
+}
+
+void FlowTracker::load_flood_state(ByteReader& reader) {
+  bool has_flood = false;
+  if (!timers_.empty() || !reader.get_remaining().empty()) {
+    reader(unanswered_count_, unanswered_second_, has_flood);
+  }
+  if (has_flood) {
+    flood_ = std::make_unique<FloodFilter>(context_);
+    flood_->load(reader);
+  }
 }
 
 void FlowTracker::load(ByteReader& reader, uint8_t version) {

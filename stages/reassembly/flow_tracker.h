@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "eagerpipe/stream.h"
+#include "stages/reassembly/flood_filter.h"
 #include "stages/reassembly/flow_table.h"
 #include "stages/reassembly/stream_context.h"
 #include "stages/reassembly/tcp_reassembler.h"
@@ -35,6 +36,9 @@ class FlowTracker {
 
   /// Ends the flows that timed out.
   void expire() {
+    if (flood_ != nullptr) [[unlikely]] {
+      expire_waiting_packets(false);
+    }
     while (!timers_.empty() && timers_.front().clock_ns <= context_.get_clock_ns()) [[unlikely]] {
       fire_timer();
     }
@@ -43,11 +47,16 @@ class FlowTracker {
   /// Ends one flow because the stream ends. Returns false if there was none.
   bool shut_down_flow();
 
-  bool has_flows() const { return !timers_.empty(); }
-  size_t get_state_bytes() const { return get_flow_bytes() + tcp_.get_state_bytes(); }
+  bool has_flows() const { return !timers_.empty() || flood_ != nullptr; }
+  size_t get_state_bytes() const {
+    return get_flow_bytes() + tcp_.get_state_bytes() + (flood_ != nullptr ? flood_->get_state_bytes() : 0);
+  }
 
   void save(ByteWriter& writer) const;
   void load(ByteReader& reader, uint8_t version);
+  /// What version 6 snapshots end with, unless they have no flow.
+  void save_flood_state(ByteWriter& writer) const;
+  void load_flood_state(ByteReader& reader);
 
  private:
   /// A Flow and its share of the heap and the hash table. Eviction depends on this constant.
@@ -77,9 +86,14 @@ class FlowTracker {
   /// Returns the open TCP flow whose next sequence number `packet` has, or null. Sets the packet's `direction`.
   const Flow* find_open_connection(const DecodedPacket& packet, Direction& direction) const;
 
-  /// Finds or creates the flow of `packet`, and holds the packet or adds it.
+  /// Finds or creates the flow of `packet`, and holds the packet or adds it. With `may_wait`, a flood delays a new
+  /// flow.
   [[gnu::always_inline]] inline void dispatch_packet(const DecodedPacket& packet, const PacketOrigin& origin,
-                                                     int64_t time_ns);
+                                                     int64_t time_ns, bool may_wait);
+  /// Counts a new flow, and returns whether `flood_` must see its packet.
+  bool detect_flood();
+  [[gnu::noinline]] void track_without_wait(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns);
+  [[gnu::noinline]] void expire_waiting_packets(bool is_final);
   [[gnu::always_inline]] inline void add_to_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet,
                                                  const PacketOrigin& origin, int64_t time_ns);
 
@@ -150,6 +164,12 @@ class FlowTracker {
   uint64_t timer_count_ = 0;
   /// When the last flow timed out, or 0.
   uint64_t timeout_clock_ns_ = 0;
+  /// Null unless there is a flood.
+  std::unique_ptr<FloodFilter> flood_;
+  /// The new flows less the answered ones, and less the settings' rate for each second until `unanswered_second_`.
+  uint32_t unanswered_count_ = 0;
+  /// Of the clock, modulo 2^32.
+  uint32_t unanswered_second_ = 0;
   /// A moving average of the packets whose flow has probably left the cache. No output or snapshot depends on it.
   uint32_t cold_packet_permille_ = 0;
 };

@@ -17,7 +17,7 @@ namespace {
 
 using InputState = CaptureReader::InputState;
 
-constexpr uint8_t kSnapshotVersion = 5;
+constexpr uint8_t kSnapshotVersion = 6;
 /// With a size of 0, it marks a held packet of which only the time counts: one of a quarantined chunk or of another
 /// lane.
 constexpr uint16_t kTimeOnlyLinkType = UINT16_MAX;
@@ -119,6 +119,7 @@ class ReassemblyProcessor final : public StreamProcessor {
     reader_.save_extension(writer);
     held_packets_.save(writer);
     writer(file_packet_count_);
+    flows_.save_flood_state(writer);
   }
 
   size_t get_state_bytes() const override {
@@ -140,6 +141,9 @@ class ReassemblyProcessor final : public StreamProcessor {
     held_packets_.load(reader, version);
     if (version >= 3) {
       reader(file_packet_count_);
+    }
+    if (version >= 6) {
+      flows_.load_flood_state(reader);
     }
   }
 

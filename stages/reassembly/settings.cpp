@@ -29,6 +29,7 @@ ReassemblySettings parse_reassembly_settings(std::string_view settings_json) {
   read_timeout(reader, "tcp_timeout_s", settings.tcp_timeout_ns);
   read_timeout(reader, "other_timeout_s", settings.other_timeout_ns);
   reader.read_integer("max_state_bytes", 64U << 10, 1U << 30, settings.max_state_bytes);
+  reader.read_integer("max_unanswered_flows_per_s", 1, 1'000'000'000, settings.max_unanswered_flows_per_s);
   reader.reject_unknown();
   return settings;
 }

@@ -23,6 +23,8 @@ struct ReassemblySettings {
   uint64_t other_timeout_ns = 60 * kSecondNs;
   /// Per stream. Each kind of state has a fixed share, so that a flood of one kind evicts only that kind.
   uint64_t max_state_bytes = 128U << 20;
+  /// Above this rate in packet time, unanswered flows are summarized.
+  uint32_t max_unanswered_flows_per_s = 5000;
 
   /// No flow, fragment or anomaly count is kept longer without a packet.
   int64_t get_max_timeout_ns() const {
@@ -34,6 +36,8 @@ struct ReassemblySettings {
   uint64_t get_max_fragment_bytes() const { return max_state_bytes / 16; }
   /// For the packets that wait after a jump of the timestamps. It is in addition to the shares above.
   uint64_t get_max_held_bytes() const { return max_state_bytes / 64; }
+  /// For the first packets of new flows during a flood. It is in addition too.
+  uint64_t get_max_waiting_bytes() const { return max_state_bytes / 4; }
 };
 
 /// Throws std::invalid_argument, naming the setting, if one is unknown or wrong.

@@ -50,6 +50,8 @@ class ReportBuilder final : private StageOutput {
           record.get_body<AnomalyRecord>().count;
     } else if (record.type == RecordType::kError) {
       report.errors.emplace_back(to_text(record.get_tail<ErrorRecord>()));
+    } else if (record.type == RecordType::kFloodSummary) {
+      report.summaries.push_back(record.get_body<FloodSummaryRecord>());
     } else if (record.type == RecordType::kCaptureDrops) {
       report.dropped_packet_count += record.get_body<CaptureDropsRecord>().packet_count;
     } else if (record.type != RecordType::kTcpPosition) {
@@ -80,6 +82,9 @@ ReassemblyReport reassemble(const std::vector<TestChunk>& chunks, std::string_vi
     EXPECT_NE(flow.reason, FlowEndReason::kNone);
     accounted_count +=
         flow.counters.directions[kToServer].packet_count + flow.counters.directions[kToClient].packet_count;
+  }
+  for (const FloodSummaryRecord& summary : builder.report.summaries) {
+    accounted_count += summary.packet_counts[kToServer] + summary.packet_counts[kToClient];
   }
   EXPECT_EQ(accounted_count, builder.report.packet_count);
   builder.report.max_state_bytes = driver.max_state_bytes;

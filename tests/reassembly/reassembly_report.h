@@ -23,6 +23,7 @@ struct ReportedFlow : FlowSummary {
 struct ReassemblyReport {
   /// In the order of their starts.
   std::vector<ReportedFlow> flows;
+  std::vector<FloodSummaryRecord> summaries;
   std::map<std::string, uint64_t> anomaly_counts;
   std::vector<std::string> errors;
   uint64_t packet_count = 0;
@@ -31,8 +32,8 @@ struct ReassemblyReport {
   size_t max_state_bytes = 0;
 };
 
-/// Also expects that every packet is in a flow or counted as undecoded, and that the output is the same with small
-/// calls, a full output and a restart after each chunk.
+/// Also expects that every packet is in a flow or a summary, or counted as undecoded, and that the output is the same
+/// with small calls, a full output and a restart after each chunk.
 ReassemblyReport reassemble(const std::vector<TestChunk>& chunks, std::string_view settings_json = "{}");
 
 inline ReassemblyReport reassemble(const std::string& capture, std::string_view settings_json = "{}") {

@@ -22,7 +22,8 @@ TEST(StateLimit, SynFloodEvictsItsOwnFlowsAndNotActiveOne) {
     }
     pcap.add(make_frame(make_ipv4(kTcp, make_tcp(50000, 80, kSyn, 0, 0, ""), {100 + index, 2})));
   }
-  const auto report = reassemble(pcap.bytes, kLimitedSettings);
+  // No flow is summarized below this rate.
+  const auto report = reassemble(pcap.bytes, R"({"max_state_bytes": 1048576, "max_unanswered_flows_per_s": 30000})");
   EXPECT_LE(report.max_state_bytes, kLimitBytes);
   EXPECT_EQ(report.flows.size(), kFloodPacketCount + 1);
   EXPECT_EQ(report.flows.at(0).reason, FlowEndReason::kShutdown);

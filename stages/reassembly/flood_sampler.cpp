@@ -1,0 +1,164 @@
+#include "stages/reassembly/flood_sampler.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "stages/reassembly/server_ports.h"
+
+namespace eagerpipe {
+namespace {
+
+/// The flows of one server in a second, and those of one scan. The default rules need 25 ports or 50 hosts.
+constexpr uint8_t kMaxSampleCount = 64;
+constexpr uint8_t kMinScanFlowCount = 4;
+/// A scan that continues is sampled again after this time.
+constexpr uint32_t kScanSecondCount = 60;
+/// Each of the two samples may have this part of the settings' rate.
+constexpr uint32_t kSampleRateDivisor = 10;
+/// Scans may also have this many seconds of that whole rate at once.
+constexpr uint64_t kScanBurstSecondCount = 20;
+constexpr size_t kMaxSummaryCount = 64;
+
+/// The summary of one flow.
+FloodSummaryRecord summarize_flow(std::span<const WaitingPacket* const> packets) {
+  const DecodedPacket first = packets.front()->get_packet();
+  const size_t address_bytes = first.ip_version == 4 ? 4 : 16;
+  const size_t client_index = is_from_server(first) ? 1 : 0;
+  const bool is_icmp = first.protocol == kIcmp || first.protocol == kIcmpv6;
+  FloodSummaryRecord flow{.flow_count = 1,
+                          .server_port = is_icmp             ? uint16_t{0}
+                                         : client_index == 0 ? first.destination_port
+                                                             : first.source_port,
+                          .ip_version = first.ip_version,
+                          .protocol = first.protocol};
+  std::copy_n(first.addresses + client_index * address_bytes, address_bytes, flow.client_address.data());
+  std::copy_n(first.addresses + (1 - client_index) * address_bytes, address_bytes, flow.server_address.data());
+  for (const WaitingPacket* const packet : packets) {
+    const DecodedPacket decoded = packet->get_packet();
+    const bool is_reply = std::memcmp(decoded.addresses, first.addresses, address_bytes) != 0;
+    const size_t direction = client_index ^ (is_reply ? 1 : 0);
+    flow.packet_counts[direction] += packet->origin.record_count;
+    flow.byte_counts[direction] += packet->origin.wire_bytes;
+    flow.start_ns = std::min(flow.start_ns, packet->time_ns);
+    flow.end_ns = std::max(flow.end_ns, packet->time_ns);
+  }
+  return flow;
+}
+
+uint64_t hash_address(const IpAddress& address, uint64_t seed) {
+  return XXH3_64bits_withSeed(address.data(), address.size(), seed);
+}
+
+}  // namespace
+
+FloodSampler::FloodSampler(const ReassemblySettings& settings)
+    : scan_budget_(kScanBurstSecondCount * settings.max_unanswered_flows_per_s) {}
+
+bool FloodSampler::sample_flow(std::span<const WaitingPacket* const> packets, const StreamContext& context) {
+  flow_count_ += flow_count_ < UINT32_MAX ? 1 : 0;
+  if (!is_summarizing(context)) {
+    return true;
+  }
+  const FloodSummaryRecord flow = summarize_flow(packets);
+  const uint64_t server_key = hash_address(flow.server_address, 0);
+  const Counter* const server = count_key(kServer, server_key);
+  const bool is_target = server != nullptr && server->count > kMaxSampleCount;
+  Counter* scan = nullptr;
+  if (!is_target) {
+    scan =
+        count_key(kClientAndPort, hash_address(flow.client_address, uint32_t{flow.protocol} << 16 | flow.server_port));
+  } else if (const auto summary = summaries_.find(server_key);
+             summary == summaries_.end() || summary->second.server_port != flow.server_port) {
+    // The flood's own port is left out, so that its clients displace no scanner.
+    scan = count_key(kClientAndServer, hash_address(flow.client_address, server_key));
+  }
+  if (scan != nullptr && sample_scan(*scan)) {
+    return true;
+  }
+  const bool is_scanner = scan != nullptr && scan->count > kMaxSampleCount;
+  if (!is_target && !is_scanner &&
+      sample_count_ < context.get_settings().max_unanswered_flows_per_s / kSampleRateDivisor) {
+    ++sample_count_;
+    return true;
+  }
+  add_to_summary(is_target ? server_key : is_scanner ? hash_address(flow.client_address, 1) : 0, flow);
+  return false;
+}
+
+FloodSampler::Counter* FloodSampler::count_key(Table table, uint64_t key) {
+  Counter& counter = counters_[table * kTableSize + key % kTableSize];
+  const auto fingerprint = static_cast<uint16_t>(key >> 48);
+  if (counter.fingerprint != fingerprint && counter.count > 1) {
+    --counter.count;
+    return nullptr;
+  }
+  if (counter.fingerprint != fingerprint) {
+    counter = {fingerprint};
+  }
+  counter.count += counter.count < UINT8_MAX ? 1 : 0;
+  return &counter;
+}
+
+bool FloodSampler::sample_scan(Counter& scan) {
+  if (scan.count == kMinScanFlowCount && scan.sample_count == 0 && scan_budget_ >= kMaxSampleCount) {
+    scan_budget_ -= kMaxSampleCount;
+    scan.sample_count = kMaxSampleCount;
+  }
+  return std::exchange(scan.sample_count, std::max(scan.sample_count - 1, 0)) > 0;
+}
+
+void FloodSampler::add_to_summary(uint64_t key, const FloodSummaryRecord& flow) {
+  const auto [entry, is_new] =
+      summaries_.try_emplace(summaries_.size() < kMaxSummaryCount || summaries_.contains(key) ? key : 0, flow);
+  if (is_new) {
+    return;
+  }
+  FloodSummaryRecord& summary = entry->second;
+  const bool has_other_version = summary.ip_version != flow.ip_version;
+  summary.has_several_clients |= has_other_version || summary.client_address != flow.client_address ? 1 : 0;
+  summary.has_several_servers |= has_other_version || summary.server_address != flow.server_address ? 1 : 0;
+  summary.has_several_ports |= summary.server_port != flow.server_port ? 1 : 0;
+  summary.has_several_protocols |= summary.protocol != flow.protocol ? 1 : 0;
+  summary.start_ns = std::min(summary.start_ns, flow.start_ns);
+  summary.end_ns = std::max(summary.end_ns, flow.end_ns);
+  ++summary.flow_count;
+  for (const Direction direction : {kToServer, kToClient}) {
+    summary.packet_counts[direction] += flow.packet_counts[direction];
+    summary.byte_counts[direction] += flow.byte_counts[direction];
+  }
+}
+
+void FloodSampler::finish_second(StreamContext& context) {
+  for (auto& [key, summary] : summaries_) {
+    summary.time_ns = context.get_time_ns();
+    context.emit(summary);
+  }
+  summaries_.clear();
+  std::fill_n(counters_.begin(), ++second_count_ % kScanSecondCount == 0 ? counters_.size() : kTableSize, Counter{});
+  sample_count_ = 0;
+  const uint64_t rate = context.get_settings().max_unanswered_flows_per_s;
+  scan_budget_ = std::min(scan_budget_ + rate / kSampleRateDivisor, kScanBurstSecondCount * rate);
+  previous_flow_count_ = std::exchange(flow_count_, 0);
+}
+
+void FloodSampler::save(ByteWriter& writer) const {
+  writer(flow_count_, previous_flow_count_, sample_count_, second_count_, scan_budget_,
+         static_cast<uint32_t>(summaries_.size()));
+  writer.write(counters_.data(), get_state_bytes());
+  for (const auto& [key, summary] : summaries_) {
+    writer(key);
+    writer.write(&summary, sizeof summary);
+  }
+}
+
+void FloodSampler::load(ByteReader& reader) {
+  uint32_t summary_count = 0;
+  reader(flow_count_, previous_flow_count_, sample_count_, second_count_, scan_budget_, summary_count);
+  reader.read(counters_.data(), get_state_bytes());
+  for (uint64_t key = 0; summary_count > 0; --summary_count) {
+    reader(key);
+    reader.read(&summaries_[key], sizeof(FloodSummaryRecord));
+  }
+}
+
+}  // namespace eagerpipe
