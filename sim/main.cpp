@@ -132,6 +132,7 @@ int main(int argc, char** argv) {
   app.add_flag("--print-runs", options.seeds.prints_runs, "Prints a line for each seed that passes, too");
   app.add_flag("--verbose", options.run.is_verbose, "Prints each event and the final state to stderr");
   app.add_flag("--busy-shards", options.run.has_busy_shards, "Ingress and sink shards report no idle time");
+  app.add_flag("--archive", options.run.has_archive, "Ingress keeps every chunk, and each run ends by reading them");
   const std::vector<std::string> profile_names = eagerpipe::sim::list_profile_names();
   app.add_option_function<std::string>(
          "--profile",

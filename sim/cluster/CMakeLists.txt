@@ -1,1 +1,1 @@
-eagerpipe_add_library(cluster_sim eagerpipe_client eagerpipe_node eagerpipe_sim)
+eagerpipe_add_library(cluster_sim eagerpipe_client eagerpipe_node eagerpipe_packets eagerpipe_sim)

@@ -18,6 +18,7 @@ NodeConfig create_config(const Schedule& schedule, const RolePlan& role, size_t 
   config.transfer_buffer_limit_bytes = role.shard_count * BufferPool::kMinLimitBytes;
   config.log.limit_bytes = role.shard_count * schedule.shard_log_limit_bytes;
   config.log.start_verification_bytes = schedule.start_verification_bytes;
+  config.archive.limit_bytes = schedule.has_archive ? 1ULL << 30 : 0;
   PipelineSpec pipeline;
   for (const RolePlan& stage : std::span(schedule.roles).subspan(2, schedule.stages.size())) {
     pipeline.stages.push_back({.role = stage.name, .type = "checksum"});

@@ -38,6 +38,14 @@ ChunkHeader History::get_chunk_header(size_t stream, uint64_t sequence) const {
   return {chunk, streams_[stream].contents.back().model.content_ids[sequence]};
 }
 
+bool History::is_accepted_chunk(size_t stream, uint64_t sequence, ByteView bytes) const {
+  Bytes expected(schedule_.streams[stream].chunks[sequence].byte_count);
+  return std::ranges::any_of(streams_[stream].contents, [&](const Content& content) {
+    content.model.fill_chunk(sequence, 0, expected);
+    return sequence < content.attempt_times.size() && std::ranges::equal(bytes, expected);
+  });
+}
+
 void History::record_opened(size_t stream, const StreamPosition& position) {
   Stream& state = streams_[stream];
   const uint64_t count = position.next_sequence;

@@ -61,6 +61,9 @@ class History : public ViolationLog {
   bool is_accepted(size_t stream) const {
     return streams_[stream].contents.back().accepted_count == schedule_.streams[stream].chunks.size();
   }
+  uint64_t get_accepted_count(size_t stream) const { return streams_[stream].contents.back().accepted_count; }
+  /// Whether ingress may have accepted `bytes` as that chunk, also before a loss or without the tap's knowledge.
+  bool is_accepted_chunk(size_t stream, uint64_t sequence, ByteView bytes) const;
   bool is_stream_complete(size_t stream) const;
   std::string describe_incomplete_streams() const;
   /// The longest time in which a stream that is not blocked has had a due chunk and got no result, until now.

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <spdlog/spdlog.h>
 
+#include "sim/cluster/archive_check.h"
 #include "sim/cluster/disk_scan.h"
 #include "sim/cluster/fault_injector.h"
 #include "sim/cluster/virtual_time_logger.h"
@@ -179,6 +180,9 @@ class Run {
     abort_stopped_streams();
     require_progress("blocked streams do not end", [&] { return history_.is_complete(true); });
     require_replication();
+    if (schedule_.has_archive && history_.get_violation().empty()) {
+      check_archive(simulation_, schedule_, cluster_, history_, budget_.count_lost_nodes(kIngressRole));
+    }
   }
 
   Simulation& simulation_;
@@ -195,6 +199,7 @@ class Run {
 RunResult run_schedule(uint64_t seed, const RunOptions& options) {
   Schedule schedule = generate_schedule(seed, options.profile);
   schedule.has_busy_shards = options.has_busy_shards;
+  schedule.has_archive = options.has_archive;
   return run_schedule(schedule, seed, options.is_verbose);
 }
 

@@ -23,6 +23,8 @@ struct RunOptions {
   bool is_verbose = false;
   /// As Schedule::has_busy_shards.
   bool has_busy_shards = false;
+  /// As Schedule::has_archive.
+  bool has_archive = false;
   /// Replaces the profile that the seed determines.
   std::optional<Profile> profile;
 };

@@ -187,6 +187,8 @@ struct Schedule {
   bool has_paused_reader = false;
   /// Ingress and sink shards report no idle time, so their links batch output, and queued input saturates them.
   bool has_busy_shards = false;
+  /// Ingress keeps every chunk, and the run ends by reading them.
+  bool has_archive = false;
   std::vector<StreamPlan> streams;
   std::vector<Fault> faults;
   /// The consumer starts when the faults have ended, so that the sink retains every result through them.

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "sim/runtime/simulated_archive.h"
+
 namespace eagerpipe::sim {
 namespace {
 
@@ -77,6 +79,9 @@ void SimulatedNode::start_shard(size_t shard_index) {
   }
   ShardEnvironment environment{owner.process, owner.process, owner.disk.get(), owner.store.get(),
                                environment_.create_stage};
+  if (config_.has_archive()) {
+    environment.archive = open_simulated_archive(owner.process, disk_.logs[shard_index]);
+  }
   if (watchdog_) {
     environment.supervision = watchdog_->supervise_shard(owner.process, environment_.create_stage);
   }

@@ -122,6 +122,11 @@ void DiskImage::end_write(bool is_synced) {
   }
 }
 
+void DiskImage::remove_file(FileId file) {
+  files.erase(file);
+  std::erase_if(lost_pages_, [file](const auto& entry) { return entry.first.first == file; });
+}
+
 uint64_t DiskImage::get_total_bytes() const {
   uint64_t total_bytes = 0;
   for (const auto& [file, bytes] : files) {
@@ -164,11 +169,6 @@ FileContent SimulatedDisk::load_range(FileId file, uint64_t offset, size_t max_s
 void SimulatedDisk::create_file(FileId file, size_t size) {
   remove_file(file);
   image_.files[file].resize(size);
-}
-
-void SimulatedDisk::remove_file(FileId file) {
-  image_.files.erase(file);
-  std::erase_if(image_.lost_pages_, [file](const auto& entry) { return entry.first.first == file; });
 }
 
 void SimulatedDisk::write(FileId file, uint64_t offset, std::span<const ByteView> buffers,

@@ -22,7 +22,19 @@ class DiskImage {
   uint64_t get_total_bytes() const;
   /// Up to `max_size` leading bytes of `file`, without those whose sync failed.
   Bytes read_durable_bytes(FileId file, size_t max_size = SIZE_MAX) const;
+  void remove_file(FileId file);
 
+  struct ArchiveFile {
+    Bytes bytes;
+    int64_t time_s = 0;
+  };
+
+  /// By their names for ArchiveFiles.
+  std::map<std::string, ArchiveFile> archive_files;
+  /// What ArchiveFiles reports.
+  uint64_t free_bytes = UINT64_MAX;
+  /// If set, it precedes each write, rename and removal of the archive.
+  std::function<void()> before_archive_change;
   /// As reads return them, which is from the page cache.
   std::map<FileId, Bytes> files;
   /// While set, a write reaches the page cache and then fails with EIO. As in Linux, its pages stay readable and count
@@ -72,7 +84,7 @@ class SimulatedDisk : public Disk {
   uint64_t get_file_size(FileId file) override { return image_.files.at(file).size(); }
   FileContent load_range(FileId file, uint64_t offset, size_t max_size) override;
   void create_file(FileId file, size_t size) override;
-  void remove_file(FileId file) override;
+  void remove_file(FileId file) override { image_.remove_file(file); }
 
   void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
              std::function<void(std::error_code)> handler) override;

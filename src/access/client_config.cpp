@@ -21,9 +21,10 @@ void read_credential(ConfigReader& reader, CredentialKind kind, ClientConfig& co
     throw Error(ExitCode::kAccessDenied, fmt::format("{} is not a credential of kind {}", key, get_name(kind)));
   }
   if (!identity->tenant.empty()) {
-    if (config.credentials.contains(CredentialKind::kTap) && identity->tenant != config.tenant) {
-      throw Error(ExitCode::kBadConfiguration, fmt::format("credentials.tap is of tenant {}, but {} is of tenant {}",
-                                                           config.tenant, key, identity->tenant));
+    if (!config.credentials.empty() && identity->tenant != config.tenant) {
+      throw Error(ExitCode::kBadConfiguration,
+                  fmt::format("credentials.{} is of tenant {}, but {} is of tenant {}",
+                              get_name(config.credentials.begin()->first), config.tenant, key, identity->tenant));
     }
     config.tenant = identity->tenant;
   }
@@ -33,7 +34,8 @@ void read_credential(ConfigReader& reader, CredentialKind kind, ClientConfig& co
 }  // namespace
 
 const std::string& ClientConfig::get_credential(CredentialKind kind) const {
-  for (const CredentialKind candidate : {kind, CredentialKind::kAdmin}) {
+  const CredentialKind substitute = kind == CredentialKind::kConsumer ? CredentialKind::kAnalyst : kind;
+  for (const CredentialKind candidate : {kind, substitute, CredentialKind::kAdmin}) {
     if (const auto credential = credentials.find(candidate); credential != credentials.end()) {
       return credential->second;
     }
@@ -65,7 +67,8 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
   reader.visit("ca_file", config.ca_file);
   reader.visit("congestion_control", config.congestion_control);
   check_congestion_control(reader, "congestion_control", config.congestion_control);
-  for (const CredentialKind kind : {CredentialKind::kTap, CredentialKind::kConsumer, CredentialKind::kAdmin}) {
+  for (const CredentialKind kind :
+       {CredentialKind::kTap, CredentialKind::kConsumer, CredentialKind::kAnalyst, CredentialKind::kAdmin}) {
     read_credential(reader, kind, config);
   }
   reader.reject_unread_keys();

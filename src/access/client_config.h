@@ -21,13 +21,13 @@ struct ClientConfig {
   /// Other nodes' admin URLs, through which `status` finds the cluster when no controller answers.
   std::vector<std::string> node_urls;
   std::map<CredentialKind, std::string> credentials;
-  /// The tenant that the tap or consumer credential names; "default" with only an admin credential.
+  /// The tenant that the tap, consumer or analyst credential names; "default" with only an admin credential.
   std::string tenant = "default";
   /// PEM certificates that servers must chain to. Empty if the cluster does not use TLS.
   std::filesystem::path ca_file;
   std::string congestion_control = kDefaultCongestionControl;
 
-  /// Returns the credential of `kind`, or else the admin credential. Throws Error (kAccessDenied) if neither exists.
+  /// Returns the credential of `kind`, or else one that may do the same. Throws Error (kAccessDenied) if there is none.
   const std::string& get_credential(CredentialKind kind) const;
 };
 

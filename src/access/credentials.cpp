@@ -31,7 +31,9 @@ bool is_allowed(CredentialKind kind, Service service) {
     case Service::kTap:
       return kind == CredentialKind::kTap || kind == CredentialKind::kAdmin;
     case Service::kConsumer:
-      return kind == CredentialKind::kConsumer || kind == CredentialKind::kAdmin;
+      return kind == CredentialKind::kConsumer || kind == CredentialKind::kAnalyst || kind == CredentialKind::kAdmin;
+    case Service::kArchive:
+      return kind == CredentialKind::kAnalyst || kind == CredentialKind::kAdmin;
     default:
       return kind == CredentialKind::kNode;
   }
@@ -69,7 +71,7 @@ std::optional<PeerIdentity> parse_credential(std::string_view credential) {
 }
 
 std::string CredentialAuthority::sign(const PeerIdentity& identity) const {
-  const bool needs_tenant = identity.kind == CredentialKind::kTap || identity.kind == CredentialKind::kConsumer;
+  const bool needs_tenant = identity.kind != CredentialKind::kAdmin && identity.kind != CredentialKind::kNode;
   if (needs_tenant ? !is_valid_name(identity.tenant) : !identity.tenant.empty()) {
     throw Error(ExitCode::kBadInput,
                 fmt::format("tenant {:?} is invalid for a credential of kind {}; expected {}", identity.tenant,

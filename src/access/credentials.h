@@ -13,7 +13,7 @@
 namespace eagerpipe {
 
 /// In the order of CredentialKind.
-inline constexpr std::array<std::string_view, 4> kCredentialKindNames = {"tap", "consumer", "admin", "node"};
+inline constexpr std::array<std::string_view, 5> kCredentialKindNames = {"tap", "consumer", "admin", "node", "analyst"};
 
 /// Nodes hold the secret, so they sign their own credential, and it cannot be revoked.
 inline constexpr std::string_view kNodeCredentialId = "node";
@@ -39,7 +39,7 @@ class CredentialAuthority {
  public:
   explicit CredentialAuthority(std::string secret) : secret_(std::move(secret)) {}
 
-  /// Signs `identity`. Throws Error (kBadInput) unless exactly a tap or a consumer has a tenant, with a valid name.
+  /// Signs `identity`. Throws Error (kBadInput) unless it has a valid tenant, or is an admin or a node without one.
   std::string sign(const PeerIdentity& identity) const;
   /// Signs an identity with a new identifier, which consists of random digits and their check digits.
   std::string issue(CredentialKind kind, const std::string& tenant) const;

@@ -4,21 +4,10 @@
 #include <array>
 #include <string>
 
+#include "base/time_range.h"
 #include "stages/reassembly/capture_reader.h"
 
 namespace eagerpipe {
-
-/// Includes both ends. It is initially empty.
-struct TimeRange {
-  int64_t min_ns = INT64_MAX;
-  int64_t max_ns = INT64_MIN;
-
-  bool contains(int64_t time_ns) const { return time_ns >= min_ns && time_ns <= max_ns; }
-  void extend(const TimeRange& other) {
-    min_ns = std::min(min_ns, other.min_ns);
-    max_ns = std::max(max_ns, other.max_ns);
-  }
-};
 
 /// Follows the chunks of one capture file, as a ChunkCutter cuts them, to learn what the tap must know about it.
 class CaptureScanner {

@@ -7,6 +7,7 @@ target_link_libraries(eagerpipe PRIVATE
   eagerpipe_cluster
   eagerpipe_sandbox
   eagerpipe_export
+  eagerpipe_packets
   eagerpipe_tap
   eagerpipe_traffic
   eagerpipe_capture

@@ -31,7 +31,7 @@ void issue_credential(const CredentialOptions& options) {
   if (kind != CredentialKind::kAdmin) {
     config.node_urls.clear();
   }
-  if (kind == CredentialKind::kTap) {
+  if (kind == CredentialKind::kTap || kind == CredentialKind::kAnalyst) {
     config.controller_urls.clear();
   }
   const std::string id = parse_credential(credential)->credential_id;
@@ -63,8 +63,8 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       ->check(CLI::ExistingDirectory);
   issue->add_option("--kind", options->kind, "What it may do")
       ->required()
-      ->check(CLI::IsMember({"tap", "consumer", "admin"}));
-  issue->add_option("--tenant", options->tenant, "Required for a tap or a consumer");
+      ->check(CLI::IsMember({"tap", "consumer", "analyst", "admin"}));
+  issue->add_option("--tenant", options->tenant, "Required for all kinds but admin");
   issue->footer("Example: eagerpipe credential issue --cluster /tmp/demo --kind tap --tenant acme > acme.toml");
   issue->callback([options] { issue_credential(*options); });
 

@@ -4,10 +4,14 @@
 #include <spdlog/spdlog.h>
 
 #include "base/diagnostics.h"
+#include "base/table.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
+#include "cli/progress_line.h"
 #include "cluster/cluster_status.h"
 #include "node/run_node.h"
+#include "packets/archive_client.h"
+#include "packets/archive_copier.h"
 
 namespace eagerpipe {
 namespace {
@@ -65,6 +69,19 @@ bool is_drained(const AdminClient& client, const std::string& name, const std::s
   return node["state"] != "down" && node["copy_count"] == 0 && sum_node_shards(status, "role", "stream_count") == 0;
 }
 
+void copy_packets(const ClientConfig& config, NodeId node, double archive_bytes) {
+  ArchiveClient client(config, CredentialKind::kAdmin, 60s);
+  ProgressLine progress;
+  const uint64_t byte_count = copy_archive(client, node, [&](uint64_t copied_bytes) {
+    progress.update([&](double /*elapsed_s*/) {
+      return fmt::format("{} of packets copied; the archive has {}", format_bytes(static_cast<double>(copied_bytes)),
+                         format_bytes(archive_bytes));
+    });
+  });
+  progress.clear();
+  print_diagnostic("copied {} of packets to other nodes\n", format_bytes(static_cast<double>(byte_count)));
+}
+
 void drain_node(const NodeOptions& options) {
   const AdminClient client(load_client_config(options.cluster));
   const nlohmann::json answer =
@@ -80,6 +97,9 @@ void drain_node(const NodeOptions& options) {
     }
     std::this_thread::sleep_for(100ms);
   }
+  if (const nlohmann::json status = client.get_json(answer.at("admin_url"), "/status"); status.contains("archive")) {
+    copy_packets(client.get_config(), status["node_id"], status["archive"]["used_bytes"]);
+  }
   print_diagnostic("node {} is drained\n", options.name);
 }
 
@@ -93,11 +113,11 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   run->footer("Example: eagerpipe node run --config /etc/eagerpipe/node.toml");
   run->callback([options] { run_node(wait_for_node_config(*options)); });
 
-  CLI::App* const drain = node->add_subcommand("drain", "Move all work off a node, and wait until that is done");
+  CLI::App* const drain = node->add_subcommand("drain", "Move all work off a node, and copy its retained packets");
   add_cluster_option(*drain, options->cluster);
   drain->add_option("NAME", options->name, "The node")->required();
   drain->add_flag("--cancel", options->is_cancelled, "Give the node work again");
-  drain->add_option("--timeout-s", options->timeout_s, "Longest wait")
+  drain->add_option("--timeout-s", options->timeout_s, "Longest wait for the work to move")
       ->check(CLI::Range(0.0, 1e6))
       ->capture_default_str();
   drain->footer("Example: eagerpipe node drain --cluster /tmp/demo ingress-2");

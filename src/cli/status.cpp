@@ -44,6 +44,14 @@ TableRow describe_node(const json& node, const json* status) {
   return row;
 }
 
+std::string format_reach(double seconds) {
+  constexpr double kHourS = 3600;
+  return seconds < 120           ? fmt::format("{:.0f} s", seconds)
+         : seconds < 2 * kHourS  ? fmt::format("{:.0f} min", seconds / 60)
+         : seconds < 48 * kHourS ? fmt::format("{:.1f} h", seconds / kHourS)
+                                 : fmt::format("{:.1f} days", seconds / kHourS / 24);
+}
+
 void print_table(const ClusterSnapshot& snapshot, const ClusterHealth& health) {
   std::vector<TableRow> rows = {
       {"NODE", "HOST", "STATE", "STREAMS", "PRIMARY/ALL", "LOG", "PEAK BUFFERS", "BYTES PER PORT"}};
@@ -61,6 +69,12 @@ void print_table(const ClusterSnapshot& snapshot, const ClusterHealth& health) {
     fmt::print("{} partitions: {}, of which {} under-replicated, {} unavailable, {} moving\n", role,
                partitions["count"].get<int>(), partitions["under_replicated_count"].get<int>(),
                partitions["unavailable_count"].get<int>(), partitions["moving_count"].get<int>());
+  }
+  for (const auto& [name, status] : snapshot.statuses) {
+    if (const json archive = status.value("archive", json()); !archive.is_null()) {
+      fmt::print("packets on {}: the last {}, {} of {}\n", name, format_reach(archive["reach_s"]),
+                 format_bytes(archive["used_bytes"]), format_bytes(archive["limit_bytes"]));
+    }
   }
   fmt::print("cluster: {}\n", get_health_name(health.status));
   for (const std::string& problem : health.problems) {

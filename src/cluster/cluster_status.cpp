@@ -298,6 +298,9 @@ class HealthChecker {
     if (const std::string error = status.value("disk_error", ""); !error.empty()) {
       report(ExitCode::kDegraded, "the disk of node {} fails: {}", name, error);
     }
+    if (const std::string error = status.value("archive", json::object()).value("error", ""); !error.empty()) {
+      report(ExitCode::kDegraded, "the packet archive of node {} fails: {}", name, error);
+    }
     std::set<json> reported_limits;
     for (const json& shard : status["shards"]) {
       for (const json& limit : shard["transport"].value("reached_limits", json())) {

@@ -11,14 +11,6 @@
 namespace eagerpipe {
 namespace {
 
-absl::Time parse_time_option(const std::string& text, absl::Time default_time) {
-  const std::optional<absl::Time> time = text.empty() ? default_time : parse_time(text);
-  if (!time) {
-    throw Error(ExitCode::kUsage, fmt::format("{:?} is not a time such as 2024-05-01 or 2024-05-01T13:30:00Z", text));
-  }
-  return *time;
-}
-
 std::vector<std::string_view> list_built_in_event_types() {
   std::vector<std::string_view> event_types(kEventTypeNames.begin(), kEventTypeNames.end());
   event_types.insert(event_types.end(), {"alert", "chunk", "error"});
@@ -27,28 +19,13 @@ std::vector<std::string_view> list_built_in_event_types() {
 
 }  // namespace
 
-std::optional<absl::Time> parse_time(const std::string& text) {
-  for (const char* format : {"%Y-%m-%d%ET%H:%M:%E*S%Ez", "%Y-%m-%d%ET%H:%M:%E*S", "%Y-%m-%d %H:%M:%E*S%Ez",
-                             "%Y-%m-%d %H:%M:%E*S", "%Y-%m-%d%ET%H:%M", "%Y-%m-%d %H:%M", "%Y-%m-%d"}) {
-    if (absl::Time time; absl::ParseTime(format, text, &time, nullptr)) {
-      return time;
-    }
-  }
-  return std::nullopt;
-}
-
 bool is_built_in_event_type(std::string_view event_type) {
   static const std::vector<std::string_view> event_types = list_built_in_event_types();
   return std::ranges::find(event_types, event_type) != event_types.end();
 }
 
 EventFilter::EventFilter(const EventFilterOptions& options)
-    : event_types_(options.event_types),
-      since_(parse_time_option(options.since, absl::InfinitePast())),
-      until_(parse_time_option(options.until, absl::InfiniteFuture())) {
-  if (since_ >= until_) {
-    throw Error(ExitCode::kUsage, fmt::format("--since {} is not before --until {}", options.since, options.until));
-  }
+    : event_types_(options.event_types), window_(TimeWindow::parse_options(options.since, options.until)) {
   std::ranges::copy_if(event_types_, std::back_inserter(unknown_event_types_),
                        [](std::string_view event_type) { return !is_built_in_event_type(event_type); });
   for (const std::string& host : options.hosts) {
@@ -77,7 +54,7 @@ bool EventFilter::matches(std::string_view line) {
   const EventInterval interval = find_event_interval(line, event_type);
   const std::optional<absl::Time> start = parse_time(std::string(interval.start));
   const std::optional<absl::Time> end = interval.end == interval.start ? start : parse_time(std::string(interval.end));
-  return start && end && since_ <= *end && *start < until_;
+  return start && end && window_.since <= *end && *start < window_.until;
 }
 
 std::string EventFilter::describe_unknown_event_types() const {

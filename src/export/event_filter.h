@@ -1,18 +1,14 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include <absl/time/time.h>
-
+#include "export/time_window.h"
 #include "stages/classification/address_set.h"
 
 namespace eagerpipe {
 
-/// `text` is a date or time in ISO 8601, in UTC unless it has an offset.
-std::optional<absl::Time> parse_time(const std::string& text);
 bool is_built_in_event_type(std::string_view event_type);
 
 /// Selects result lines. An empty value selects all.
@@ -20,8 +16,8 @@ struct EventFilterOptions {
   std::vector<std::string> event_types;
   /// IP addresses, of which one must be `src_ip` or `dest_ip`.
   std::vector<std::string> hosts;
-  /// Packet time from `since` and before `until`: a date or time in ISO 8601, in UTC unless it has an offset. A flow
-  /// matches if the time from its first to its last packet overlaps this window.
+  /// Packet time from `since` and before `until`, for TimeWindow::parse_options. A flow matches if the time from its
+  /// first to its last packet overlaps this window.
   std::string since;
   std::string until;
 };
@@ -38,14 +34,15 @@ class EventFilter {
   std::string describe_unknown_event_types() const;
 
  private:
-  bool has_time_range() const { return since_ != absl::InfinitePast() || until_ != absl::InfiniteFuture(); }
+  bool has_time_range() const {
+    return window_.since != absl::InfinitePast() || window_.until != absl::InfiniteFuture();
+  }
   bool has_host(std::string_view line, std::string_view field_prefix) const;
 
   std::vector<std::string> event_types_;
   std::vector<std::string> unknown_event_types_;
   AddressSet hosts_;
-  absl::Time since_;
-  absl::Time until_;
+  TimeWindow window_;
 };
 
 }  // namespace eagerpipe

@@ -32,7 +32,10 @@ void StreamLog::load_entry(const EntryView& entry) {
       record_ = decode<StreamRecord>(entry.metadata);
       break;
     case Kind::kChunk: {
-      auto chunk = decode<StoredChunk>(entry.metadata);
+      StoredChunk chunk;
+      ByteReader reader(entry.metadata);
+      reader(chunk);
+      labeler_.load_state(reader);
       chunk.index = entry.index;
       chunk.log_position = log_.get_written_bytes();
       // A lane's chunk replaces those of an earlier epoch.
@@ -45,6 +48,7 @@ void StreamLog::load_entry(const EntryView& entry) {
     case Kind::kCheckpoint: {
       ByteReader reader(entry.metadata);
       reader(checkpoint_, route_hint_);
+      labeler_.load_state(reader);
       checkpoint_.index = entry.index;
       checkpoint_.byte_count = entry.payload_bytes;
       break;
@@ -375,11 +379,14 @@ bool StreamLog::append_chunk(const ChunkHeader& header, const Slice& payload, Sp
   EAGERPIPE_CHECK(!is_receiving() && !appended_.is_closed && header.chunk.sequence == appended_.next_sequence &&
                   payload.size() == header.chunk.byte_count);
   StoredChunk chunk{header, 0, log_.get_written_bytes(), context_.loop.get_time(), origin_id_};
+  labeler_.begin_chunk(header.chunk, record_.lanes, log_.is_archived());
+  labeler_.add_bytes(payload.get_bytes());
   chunk.index = log_.append_entry(partition_, payload,
-                                  {.key = get_key(Kind::kChunk), .metadata = encode_temporary(chunk)}, space);
+                                  {.key = get_key(Kind::kChunk), .metadata = encode_chunk_metadata(chunk)}, space);
   if (chunk.index == 0) {
     return false;
   }
+  labeler_.finish_chunk();
   context_.tracer->end_wait(id_, header.chunk.sequence, WaitQueue::kAdmission);
   context_.tracer->end_wait(id_, header.chunk.sequence, WaitQueue::kLogBuffer);
   chunks_.push_back(chunk);
@@ -393,12 +400,14 @@ void StreamLog::start_chunk(std::unique_ptr<EntryWriter> writer, const ChunkHead
   chunk_writer_ = std::move(writer);
   chunks_.push_back({header, 0, log_.get_written_bytes(), context_.loop.get_time(), origin_id_});
   missing_bytes_ = header.chunk.byte_count;
+  labeler_.begin_chunk(header.chunk, record_.lanes, log_.is_archived());
   if (missing_bytes_ == 0) {
     finish_chunk();
   }
 }
 
 void StreamLog::append_fragment(const Slice& fragment) {
+  labeler_.add_bytes(fragment.get_bytes());
   chunk_writer_->append(fragment);
   missing_bytes_ -= fragment.size();
   if (missing_bytes_ == 0) {
@@ -408,10 +417,25 @@ void StreamLog::append_fragment(const Slice& fragment) {
 
 void StreamLog::finish_chunk() {
   StoredChunk& chunk = chunks_.back();
-  chunk.index = chunk_writer_->finish({.key = get_key(Kind::kChunk), .metadata = encode_temporary(chunk)});
+  chunk.index = chunk_writer_->finish({.key = get_key(Kind::kChunk), .metadata = encode_chunk_metadata(chunk)});
   chunk_writer_.reset();
+  labeler_.finish_chunk();
   context_.tracer->end_wait(id_, appended_.next_sequence, WaitQueue::kLogBuffer);
   appended_ = chunk.get_end_position();
+}
+
+ByteView StreamLog::encode_chunk_metadata(const StoredChunk& chunk) {
+  ChunkLabel label;
+  // Of a merged stream, the archive needs only the rounds that it accepts.
+  const MergePosition* const merged = merge_positions_.find_position(chunk.header.chunk.sequence + 1);
+  const bool begins_round =
+      merged != nullptr && merged->round.chunk.sequence == get_tap_position(appended_).next_sequence;
+  if (log_.is_archived() && (!record_.lanes.is_merged() || begins_round)) {
+    label = {.stream = record_.get_archive_key(),
+             .previous_checksum = appended_.stream_checksum,
+             .round = begins_round ? merged->round.chunk : ChunkInfo{}};
+  }
+  return labeler_.append_label(encode_temporary(chunk), std::move(label));
 }
 
 void StreamLog::abandon_chunk() {
@@ -427,7 +451,7 @@ void StreamLog::append_checkpoint(EntryWriter& writer, Checkpoint checkpoint, co
                   checkpoint.pipeline_version == get_pipeline_version());
   checkpoint.index =
       writer.finish({.key = get_key(Kind::kCheckpoint),
-                     .metadata = encode(checkpoint, hint),
+                     .metadata = labeler_.append_state(encode(checkpoint, hint)),
                      .releases = {make_chunk_release(covered_count == 0 ? 0 : chunks_[covered_count - 1].index + 1),
                                   {get_key(Kind::kCheckpoint), log_.get_next_index(partition_)}}});
   checkpoint_ = checkpoint;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "archive/chunk_labeler.h"
 #include "base/containers.h"
 #include "base/ring_queue.h"
 #include "ingress/durable_clock.h"
@@ -69,6 +70,12 @@ struct StreamRecord {
   /// Of a lane: its chunk entries below this index are void from sequence `lanes.round_count` on.
   EntryIndex rewind_index = 0;
 
+  StreamKey get_archive_key() const {
+    return lanes.is_lane() ? StreamKey{info.tenant, lanes.stream_name, lanes.generation, lanes.count, lanes.index}
+                           : StreamKey{info.tenant, info.name, info.generation, lanes.count,
+                                       lanes.is_merged() ? StreamKey::kRoundsLane : uint16_t{0}};
+  }
+
   template <class Archive>
   void serialize(Archive& archive) {
     archive(info, tap_id, session, min_pipeline_version, creation_time_s, finish_time_s, final_position);
@@ -99,7 +106,8 @@ struct Checkpoint {
   }
 };
 
-/// Follows a Checkpoint in its metadata.
+/// Follows a Checkpoint in its metadata. The ReaderState after the last chunk before that entry follows, if it is
+/// known.
 struct RouteHint {
   /// Set only by version 0.1.0, whose StreamRecord has none.
   std::vector<ShardId> hops;
@@ -129,6 +137,7 @@ struct Quarantine {
   }
 };
 
+/// A ChunkLabel may follow it in the metadata.
 struct StoredChunk {
   ChunkHeader header;
   /// 0 while the chunk is arriving.
@@ -256,6 +265,8 @@ class StreamLog : public WaitListHook<> {
   void start_chunk(std::unique_ptr<EntryWriter> writer, const ChunkHeader& header);
   void finish_chunk();
   StreamPosition convert_to_rounds(const StreamPosition& position) const;
+  /// The result is valid until the next call.
+  ByteView encode_chunk_metadata(const StoredChunk& chunk);
 
   const ShardContext& context_;
   ReplicatedLog& log_;
@@ -278,6 +289,7 @@ class StreamLog : public WaitListHook<> {
   std::unique_ptr<EntryWriter> chunk_writer_;
   size_t missing_bytes_ = 0;
   MergePositions merge_positions_;
+  ChunkLabeler labeler_;
 };
 
 }  // namespace eagerpipe

@@ -35,6 +35,8 @@ constexpr std::array kCounterNames = {"backpressured_s",
                                       "suspension_count",
                                       "input_bytes",
                                       "move_count",
+                                      "expired_bytes",
+                                      "read_bytes",
                                       "evicted_tombstone_block_count",
                                       "received_bytes",
                                       "reroute_count",
@@ -112,6 +114,10 @@ std::string format_metrics(const json& status, const json& control_plane) {
   add_fields(registry, "buffer", status["buffers"]);
   const json no_certificate = {{"remaining_s", std::numeric_limits<double>::infinity()}};
   add_fields(registry, "certificate", status.value("certificate", no_certificate));
+  if (status.contains("archive")) {
+    add_fields(registry, "archive", status["archive"]);
+    add_fields(registry, "archive", {{"has_error", !status["archive"]["error"].get<std::string>().empty()}});
+  }
   add_fields(registry, "heap", status.value("heap", json::object()));
   for (size_t port = 0; port < status["ports"].size(); ++port) {
     add_fields(registry, "port", status["ports"][port], {{"port", std::to_string(port)}});

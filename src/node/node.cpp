@@ -97,6 +97,22 @@ void add_counters(json& sum, const json& addend) {
   }
 }
 
+/// The node reaches back as far as all of its shards that have had packets.
+json summarize_archives(const json& shards) {
+  json summary = {{"error", ""}};
+  std::optional<int64_t> reach_s;
+  for (const json& shard : shards) {
+    const json& archive = shard["archive"];
+    add_counters(summary, archive);
+    summary["error"] = std::max(summary["error"], archive["error"]);
+    if (archive["used_bytes"] > 0) {
+      reach_s = std::min<int64_t>(reach_s.value_or(INT64_MAX), archive["reach_s"]);
+    }
+  }
+  summary["reach_s"] = reach_s.value_or(0);
+  return summary;
+}
+
 /// Gives a caller of the admin API the defaults of a configuration file.
 json complete_pipeline_request(json arguments) {
   json& stages = arguments.at("stages");
@@ -187,13 +203,20 @@ void Node::start_shard(ShardThread& owner, uint16_t index) {
   } else if (config_.role == kControllerRole) {
     owner.store = std::make_unique<EtcdMapStore>(loop, config_.etcd, config_.cluster.id, incarnation_);
   }
-  owner.shard.emplace(ShardEnvironment{loop,
-                                       owner.thread.get_network(),
-                                       owner.disk.get(),
-                                       owner.store.get(),
-                                       create_stage,
-                                       {&owner.call_slot, owner.sandboxes.get_factory(), true}},
-                      config_, index, incarnation_);
+  if (const auto archive = get_log_directory(config_, index) / kArchivePrefix;
+      !config_.has_archive() && std::filesystem::exists(archive)) {
+    spdlog::warn("packets.limit_bytes is 0, so the packets in {} neither expire nor are served", archive.string());
+  }
+  owner.shard.emplace(
+      ShardEnvironment{loop,
+                       owner.thread.get_network(),
+                       owner.disk.get(),
+                       owner.store.get(),
+                       create_stage,
+                       {&owner.call_slot, owner.sandboxes.get_factory(), true},
+                       config_.has_archive() ? open_archive_directory(loop, get_log_directory(config_, index))
+                                             : ArchiveEnvironment{}},
+      config_, index, incarnation_);
   if (!config_.is_memory_preallocated) {
     owner.buffer_cache_timer.emplace(loop, [&owner] {
       owner.shard->get_pool().clear_cache();
@@ -291,6 +314,9 @@ json Node::get_status() {
   }
   if (config_.has_tls()) {
     status["certificate"] = {{"remaining_s", config_.certificate_expiry_time_s - std::time(nullptr)}};
+  }
+  if (config_.has_archive()) {
+    status["archive"] = summarize_archives(shards);
   }
   status["is_leader"] = shards[0].value("is_leader", false);
   status["shards"] = std::move(shards);

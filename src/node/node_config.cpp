@@ -191,6 +191,7 @@ void NodeConfig::visit_settings(SettingVisitor& visitor) {
   transport.visit_settings(visitor);
   routing.visit_settings(visitor);
   log.visit_settings(visitor);
+  archive.visit_settings(visitor);
   ingress.visit_settings(visitor);
   worker.visit_settings(visitor);
   sink.visit_settings(visitor);

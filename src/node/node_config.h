@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/archive_settings.h"
 #include "config/config_reader.h"
 #include "controller/controller.h"
 #include "controller/etcd_client.h"
@@ -69,6 +70,7 @@ struct NodeConfig {
   TransportSettings transport;
   RoutingSettings routing;
   LogSettings log;
+  ArchiveSettings archive;
   IngressSettings ingress;
   WorkerSettings worker;
   SinkSettings sink;
@@ -77,6 +79,7 @@ struct NodeConfig {
   /// The settings that have defaults.
   void visit_settings(SettingVisitor& visitor);
   bool has_log() const { return role == kIngressRole || role == kSinkRole; }
+  bool has_archive() const { return role == kIngressRole && archive.is_enabled(); }
   bool has_stage() const { return !has_log() && role != kControllerRole; }
   bool has_tls() const { return !tls.authority.empty(); }
   Endpoint get_bind_endpoint(size_t shard_index) const;

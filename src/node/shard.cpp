@@ -1,5 +1,6 @@
 #include "node/shard.h"
 
+#include "ingress/archived_chunk.h"
 #include "node/log_owner.h"
 #include "node/open_streams.h"
 
@@ -31,9 +32,14 @@ Shard::Shard(ShardEnvironment environment, const NodeConfig& config, uint16_t in
       pool_(config.transfer_buffer_limit_bytes / config.shard_count, config.has_log()),
       transport_(environment_.loop, environment_.network, pool_, config.transport, authority_.sign_node_credential()),
       map_server_(transport_, map_) {
+  if (config.has_archive()) {
+    archive_ = std::make_unique<ShardArchive>(get_loop(), std::move(environment_.archive), config.archive,
+                                              config.shard_count, parse_archived_chunk);
+  }
   if (config.has_log()) {
-    log_ = open_log_shard(get_loop(), pool_, *environment_.disk, config.log, config.shard_count,
-                          create_log_owner(config, index));
+    LogOwner owner = create_log_owner(config, index);
+    owner.archive = archive_.get();
+    log_ = open_log_shard(get_loop(), pool_, *environment_.disk, config.log, config.shard_count, owner);
   }
   if (had_unidentified_entries()) {
     open_streams_ = list_open_streams(*log_, config.role);
@@ -67,6 +73,7 @@ void Shard::start_role(NodeId node) {
       context_.emplace(ShardContext{get_loop(), pool_, transport_, map_, {node, index_}, incarnation_});
   if (config_.role == kIngressRole) {
     log_->start(context, &ClusterMap::ingress_partitions, config_.routing);
+    archive_server_.emplace(context, archive_.get());
     role_ = create_ingress_role(context, *log_, config_.ingress, config_.routing);
   } else if (config_.role == kSinkRole) {
     log_->start(context, &ClusterMap::sink_partitions, config_.routing);
@@ -112,6 +119,10 @@ nlohmann::json Shard::get_status() {
   for (const PortStatus& port : transport_.get_port_statuses()) {
     ports.push_back({{"sent_bytes", port.sent_bytes}, {"received_bytes", port.received_bytes}});
   }
+  nlohmann::json archive = archive_ != nullptr ? archive_->get_status() : nullptr;
+  if (archive_ != nullptr) {
+    archive["read_bytes"] = archive_server_ ? archive_server_->get_read_bytes() : 0;
+  }
   return {{"buffers",
            {{"limit_bytes", pool_.get_limit_bytes()},
             {"used_bytes", pool_.get_used_bytes()},
@@ -122,6 +133,7 @@ nlohmann::json Shard::get_status() {
           {"idle_s", to_seconds(get_loop().get_idle_time())},
           {"transport", describe_transport(transport_.get_status())},
           {"log", log_ != nullptr && context_ ? log_->get_status() : nullptr},
+          {"archive", archive},
           {"waits", context_ ? context_->tracer->describe_histograms() : nlohmann::json::object()},
           {"role", handle_request("status", nlohmann::json::object())}};
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "access/credentials.h"
+#include "archive/archive_server.h"
 #include "node/node_config.h"
 #include "routing/map_server.h"
 
@@ -19,6 +20,8 @@ struct ShardEnvironment {
   /// For a stage.
   StageCreator create_stage;
   StageSupervision supervision;
+  /// For NodeConfig::has_archive.
+  ArchiveEnvironment archive;
 };
 
 /// One shard's pool, transport, map, log and role. Use it on its loop's thread only.
@@ -31,6 +34,8 @@ class Shard {
   const MapView& get_map() const { return map_; }
   const BufferPool& get_pool() const { return pool_; }
   BufferPool& get_pool() { return pool_; }
+  /// Null unless the node keeps packets.
+  ShardArchive* get_archive() { return archive_.get(); }
   /// Null unless the node is a controller.
   Controller* get_controller() { return controller_ ? &*controller_ : nullptr; }
 
@@ -77,7 +82,9 @@ class Shard {
   MapServer map_server_;
   std::optional<Controller> controller_;
   std::optional<ShardContext> context_;
+  std::unique_ptr<ShardArchive> archive_;
   std::unique_ptr<LogShard> log_;
+  std::optional<ArchiveServer> archive_server_;
   OpenStreams open_streams_;
   std::unique_ptr<Role> role_;
 };

@@ -250,6 +250,7 @@ class MappedLogShard final : public LogShard {
     return std::max(primary_->get_highest_claim(partition), follower_->get_highest_claim());
   }
   uint64_t get_capacity_bytes() const override { return get_space_bytes(store_.get_limit_bytes(), SpaceLimit::kData); }
+  bool is_archived() const override { return store_.has_archive(); }
   uint64_t get_used_bytes() const override { return store_.get_used_bytes(); }
   uint64_t get_wrap_bytes() const override { return store_.get_wrap_bytes(); }
   uint64_t get_written_bytes() const override { return store_.get_segments().get_written_bytes(); }

@@ -167,6 +167,8 @@ class ReplicatedLog {
   /// The log then tries the other holders, and tells the controller. Repeat it while the lag lasts.
   virtual void report_lag(PartitionId /*partition*/, PartitionLag /*lag*/, double /*stream_byte_rate*/) {}
 
+  /// Whether this shard keeps released entries in an archive.
+  virtual bool is_archived() const { return false; }
   /// The space that SpaceClass::kData may fill.
   virtual uint64_t get_capacity_bytes() const = 0;
   /// The part of it that is live or reserved, for all partitions of which this shard is any holder.

@@ -34,7 +34,7 @@ inline bool may_see_consumer(const PeerIdentity& peer, const ConsumerInfo& consu
   if (peer.kind == CredentialKind::kConsumer) {
     return consumer.tenant.empty() || consumer.tenant == peer.tenant || is_administrator_reader(peer);
   }
-  return peer.kind != CredentialKind::kTap;
+  return peer.kind == CredentialKind::kAdmin || peer.kind == CredentialKind::kNode;
 }
 
 }  // namespace eagerpipe

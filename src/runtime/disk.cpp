@@ -264,6 +264,16 @@ class FileDisk final : public Disk {
     }
   }
 
+  void close_file(FileId file) override {
+    if (direct_file_.file == file) {
+      direct_file_ = {std::nullopt, FileDescriptor()};
+    }
+    // The reader thread may be using the descriptor.
+    if (auto closed = descriptors_.extract(file); closed && read_handler_) {
+      closed_descriptors_.push_back(std::move(closed.mapped()));
+    }
+  }
+
   void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
              std::function<void(std::error_code)> handler) override {
     write_.file = file;
@@ -373,7 +383,7 @@ class FileDisk final : public Disk {
     fdatasync(descriptor);
   }
 
-  std::filesystem::path get_path(FileId file) const { return directory_ / fmt::format("{}{:06}", kFilePrefix, file); }
+  std::filesystem::path get_path(FileId file) const { return directory_ / format_file_name(file); }
 
   /// Sets `descriptor` once the file's name is durable.
   std::error_code open_file(FileId file, FileDescriptor& descriptor) const {
@@ -542,7 +552,11 @@ class FileDisk final : public Disk {
       ++read_progress_;
     }
   }
-  void complete_read() { std::exchange(read_handler_, nullptr)(); }
+
+  void complete_read() {
+    closed_descriptors_.clear();
+    std::exchange(read_handler_, nullptr)();
+  }
 
   EventLoop& loop_;
   const std::filesystem::path directory_;
@@ -553,6 +567,7 @@ class FileDisk final : public Disk {
   std::map<FileId, FileDescriptor> descriptors_;
   std::map<FileId, std::error_code> open_errors_;
   std::vector<std::pair<FileId, FileDescriptor>> queued_removals_;
+  std::vector<FileDescriptor> closed_descriptors_;
   DiskFaults faults_;
   std::atomic<uint64_t> read_progress_ = 0;
   /// These four belong to their worker while its job runs.
@@ -571,6 +586,10 @@ class FileDisk final : public Disk {
 };
 
 }  // namespace
+
+std::string format_file_name(FileId file) {
+  return fmt::format("{}{:06}", kFilePrefix, file);
+}
 
 std::unique_ptr<Disk> open_file_disk(EpollLoop& loop, const std::filesystem::path& directory, WriteMethod method) {
   return std::make_unique<FileDisk>(loop, directory, method);

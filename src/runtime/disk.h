@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string>
 #include <system_error>
 #include <vector>
 
@@ -79,6 +80,8 @@ class Disk {
 
   /// Removes `file`, which is never used again, without blocking. After a failure or a crash it may remain.
   virtual void start_removal(FileId file) { remove_file(file); }
+  /// Lets the caller rename `file`. No write is outstanding, and a later one opens the file that has the name then.
+  virtual void close_file(FileId /*file*/) {}
   /// Writes `buffers`, creating the file if need be, and makes them durable. One write is outstanding at most. It fails
   /// with ENOENT if the file has been unlinked or replaced, except that `offset` 0 creates an unlinked file again.
   virtual void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
@@ -101,6 +104,9 @@ enum class WriteMethod : uint8_t {
   /// Through the page cache, on a worker thread.
   kBuffered,
 };
+
+/// The name of `file` within the directory of open_file_disk.
+std::string format_file_name(FileId file);
 
 /// Creates `directory` if need be, or throws Error. `loop` outlives the disk.
 std::unique_ptr<Disk> open_file_disk(EpollLoop& loop, const std::filesystem::path& directory,

@@ -48,6 +48,11 @@ void Compactor::run() {
     } else if (victim_ && has_unplanned_extents_) {
       plan_moves();
     } else if (victim_) {
+      // Before the writers would wait for the archive, it takes the risk that a crash loses some of its reports.
+      if (store_.archive_ != nullptr && !store_.archive_->prepare_release(victim_->sequence) &&
+          segments_.get_free_segment_count() > kReservedSegmentCount + 1) {
+        return;
+      }
       finish_victim();
     } else {
       victim_ = choose_victim();

@@ -36,6 +36,8 @@ struct Entry {
   bool is_corrupt = false;
   /// This holder got only the descriptor, and `extents` is empty. `fields.payload_bytes` is the real size, and not 0.
   bool is_absent = false;
+  /// The log's SegmentArchive knows the entry, and its payload unless that is absent.
+  bool is_archived = false;
 
   void set_header(PartitionId partition, EntryIndex index, uint32_t epoch, const EntryHeader& header);
   /// Sets `fields` and `tail` from their concatenation, or throws FormatError.

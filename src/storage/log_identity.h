@@ -9,6 +9,7 @@
 namespace eagerpipe {
 
 enum class LogRecordType : uint8_t;
+class SegmentArchive;
 
 /// Epochs and indexes start at 1 in every cluster and role, so only this tells a foreign log from a later copy.
 struct LogIdentity {
@@ -34,6 +35,8 @@ struct LogOwner {
   std::function<bool(const EntryView&)> is_own_entry;
   /// If set, converts the body of a record of an earlier version (src/migration).
   std::function<Bytes(LogRecordType type, uint8_t version, ByteView body)> upgrade_record;
+  /// If set, takes the freed segments. It outlives the log.
+  SegmentArchive* archive = nullptr;
 
   // These two throw Error (kBadConfiguration) if the log belongs to another shard.
   void verify_identity(const LogIdentity& stored) const;

@@ -62,7 +62,7 @@ size_t compute_max_branch_count(uint64_t limit_bytes, size_t partition_count) {
 
 LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes,
                    const LogOwner& owner, uint64_t verified_bytes)
-    : LogStore(loop, pool, disk, recover_log(disk, owner, verified_bytes), limit_bytes, verified_bytes) {
+    : LogStore(loop, pool, disk, recover_log(disk, owner, verified_bytes), limit_bytes, verified_bytes, owner.archive) {
   segments_.prepare_files(preallocated_bytes);
   if (owner.identity != segments_.get_identity()) {
     // The log may be of an earlier release, which must be able to read it if the cluster refuses the upgrade.
@@ -71,8 +71,9 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit
 }
 
 LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes,
-                   uint64_t verified_bytes)
+                   uint64_t verified_bytes, SegmentArchive* archive)
     : disk_(disk),
+      archive_(archive),
       loss_marker_(disk, log),
       partitions_(std::move(log.partitions)),
       used_bytes_(sum_charges(partitions_)),
@@ -90,7 +91,8 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
           // full needs their space.
           [this, verified_bytes] {
             return limit_bytes_ > verified_bytes && used_bytes_ <= get_space_bytes(limit_bytes_, SpaceLimit::kBackfill);
-          }),
+          },
+          archive),
       read_health_(loop),
       reader_(loop, pool, disk, segments_, read_health_, [this](Entry& entry) { mark_corrupt(entry); }),
       compactor_(std::make_unique<Compactor>(loop, *this, log)),
@@ -114,6 +116,9 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
        ++sequence) {
     segments_.get_segment(sequence).entry_ids.shrink_to_fit();
   }
+  if (archive_ != nullptr) {
+    attach_archive(log);
+  }
   // A crash has preceded apply_releases, which would have written these records.
   for (const EntryPointer& entry : log.late_releasing_entries) {
     if (partitions_[entry->fields.partition].find_entry(entry->fields.index) == entry) {
@@ -127,7 +132,45 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
 }
 
 LogStore::~LogStore() {
+  if (archive_ != nullptr) {
+    archive_->attach_log({});
+  }
   disk_.cancel_operations();
+}
+
+void LogStore::attach_archive(const RecoveredLog& log) {
+  for (const auto& [entry, is_committed] : log.removed_entries) {
+    archive_->add_entry(*entry, is_committed);
+  }
+  for (const PartitionCopy& copy : partitions_) {
+    archive_committed_entries(copy, 0);
+  }
+  archive_->attach_log({[this] { return find_reported_position(); }, [this] { compactor_->run(); }});
+}
+
+void LogStore::archive_entry(Entry& entry) {
+  if (archive_ != nullptr && !std::exchange(entry.is_archived, true)) {
+    archive_->add_entry(entry, entry.fields.index <= partitions_[entry.fields.partition].get_trusted_index());
+  }
+}
+
+void LogStore::archive_committed_entries(const PartitionCopy& copy, EntryIndex index) {
+  for (EntryPointer entry; archive_ != nullptr && (entry = copy.find_next_entry(index)) != nullptr &&
+                           entry->fields.index <= copy.get_trusted_index();
+       index = entry->fields.index) {
+    archive_entry(*entry);
+  }
+}
+
+LogPosition LogStore::find_reported_position() const {
+  LogPosition position = segments_.get_end_position();
+  for (const PartitionCopy& copy : partitions_) {
+    for (EntryPointer entry = copy.find_next_entry(copy.get_trusted_index()); entry != nullptr;
+         entry = copy.find_next_entry(entry->fields.index)) {
+      position = entry->is_archived ? position : std::min(position, entry->record_position);
+    }
+  }
+  return position;
 }
 
 void LogStore::ensure_partition_count(size_t count) {
@@ -140,7 +183,9 @@ void LogStore::ensure_partition_count(size_t count) {
 
 void LogStore::set_header(PartitionId partition, const CopyHeader& header) {
   EAGERPIPE_CHECK(partition < partitions_.size());
+  const EntryIndex trusted_index = partitions_[partition].get_trusted_index();
   partitions_[partition].header = header;
+  archive_committed_entries(partitions_[partition], trusted_index);
   BranchPath& branches = partitions_[partition].header.branches;
   const size_t max_count = compute_max_branch_count(limit_bytes_, partitions_.size());
   branches.erase(branches.begin(), branches.end() - static_cast<ptrdiff_t>(std::min(branches.size(), max_count)));
@@ -162,6 +207,7 @@ void LogStore::discard_payload(const EntryPointer& entry) {
     return;
   }
   PartitionCopy& copy = partitions_[entry->fields.partition];
+  archive_entry(*entry);
   discard_extents(*entry);
   copy.mark_absent(*entry);
   entry->payload_id = EntryRecord::kAbsentPayloadId;
@@ -222,6 +268,7 @@ void LogStore::commit(PartitionId partition, EntryIndex index, absl::FunctionRef
       return;
     }
     copy.header.committed_index = entry->fields.index;
+    archive_committed_entry(*entry);
     apply_releases(entry);
     on_committed(*entry);
   }
@@ -315,6 +362,7 @@ void LogStore::insert_entry(EntryPointer entry) {
   if (entry->is_corrupt) {
     mark_corrupt(*entry);
   }
+  archive_committed_entry(*entry);
   copy.insert(std::move(entry));
 }
 
@@ -331,6 +379,8 @@ void LogStore::attach_payload(Entry& entry, Entry& payload) {
   compactor_->invalidate_plan();
   // Recovery keeps the later record of an index, and the earlier one stays in the log until this one is durable.
   write_entry_record(entry);
+  entry.is_archived = false;
+  archive_committed_entry(entry);
   used_bytes_ += get_payload_charge(entry.fields.payload_bytes);
   copy.used_bytes += get_payload_charge(entry.fields.payload_bytes);
   copy.end_position = segments_.get_end_position();
@@ -357,6 +407,7 @@ void LogStore::discard_extents(Entry& entry) {
 }
 
 void LogStore::discard_entry(EntryPointer entry) {
+  archive_entry(*entry);
   discard_extents(*entry);
   remove_live_bytes(entry->record_position, get_record_bytes(*entry));
   used_bytes_ -= entry->get_charge();

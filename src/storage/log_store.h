@@ -79,6 +79,7 @@ class LogStore {
   const LossMarker& get_loss_marker() const { return loss_marker_; }
   void clear_loss_marker() { loss_marker_.clear(); }
   const SegmentLog& get_segments() const { return segments_; }
+  bool has_archive() const { return archive_ != nullptr; }
   PayloadReader& get_reader() { return reader_; }
 
  private:
@@ -87,8 +88,20 @@ class LogStore {
   friend class Scrubber;
 
   LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes,
-           uint64_t verified_bytes);
+           uint64_t verified_bytes, SegmentArchive* archive);
 
+  void attach_archive(const RecoveredLog& log);
+  /// Passes `entry` to the archive, unless there is none or it has the entry.
+  void archive_entry(Entry& entry);
+  /// The same if `entry` is committed.
+  void archive_committed_entry(Entry& entry) {
+    if (archive_ != nullptr && entry.fields.index <= partitions_[entry.fields.partition].get_trusted_index()) {
+      archive_entry(entry);
+    }
+  }
+  /// The same for the committed entries after `index`.
+  void archive_committed_entries(const PartitionCopy& copy, EntryIndex index);
+  LogPosition find_reported_position() const;
   /// The space that one record of each partition can take.
   uint64_t compute_max_header_bytes() const;
   /// The space of the last record of `copy`, or 0 if compaction does not copy that record.
@@ -115,6 +128,7 @@ class LogStore {
   void mark_corrupt(Entry& entry);
 
   Disk& disk_;
+  SegmentArchive* const archive_;
   LossMarker loss_marker_;
   std::vector<PartitionCopy> partitions_;
   uint64_t used_bytes_;

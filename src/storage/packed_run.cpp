@@ -20,6 +20,7 @@ constexpr uint8_t kIsAbsent = 1;
 constexpr uint8_t kHasLayout = 2;
 constexpr uint8_t kHasNewTemplate = 4;
 constexpr uint8_t kHasChangedBytes = 8;
+constexpr uint8_t kIsArchived = 16;
 /// The bits from here on are the difference to the previous index, or 0 if that follows.
 constexpr int kIndexStepShift = 5;
 constexpr uint64_t kMaxInlineIndexStep = UINT8_MAX >> kIndexStepShift;
@@ -90,6 +91,7 @@ bool PackedRunCursor::read_row() {
   const uint8_t* position = run_->rows.data() + read_bytes_;
   const uint8_t flags = *position++;
   entry_.is_absent = (flags & kIsAbsent) != 0;
+  entry_.is_archived = (flags & kIsArchived) != 0;
   entry_.fields.index += flags >> kIndexStepShift != 0 ? flags >> kIndexStepShift : read_varint(position);
   const auto payload_bytes = static_cast<uint32_t>(read_varint(position));
   entry_.fields.payload_bytes = payload_bytes;
@@ -168,7 +170,7 @@ void PackedRunCursor::append_row(const Entry& entry) {
   const uint64_t index_step = fields.index - get_index();
   const size_t template_index = find_template(entry);
   uint8_t flags = (index_step <= kMaxInlineIndexStep ? index_step << kIndexStepShift : 0) |
-                  (entry.is_absent ? kIsAbsent : 0) |
+                  (entry.is_absent ? kIsAbsent : 0) | (entry.is_archived ? kIsArchived : 0) |
                   (fields.epoch != entry_.fields.epoch || !has_usual_layout(entry) ? kHasLayout : 0);
   if (template_index == templates_.size()) {
     flags |= kHasNewTemplate;

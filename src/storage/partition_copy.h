@@ -91,6 +91,8 @@ class PartitionCopy {
   EntryPointer find_next_absent_entry(EntryIndex index) const;
   /// Whether a live entry may be missing or is corrupt. An absent payload is no hole.
   bool has_holes() const { return !header.gap.is_empty() || !corrupt_indexes_.empty(); }
+  /// The live entries up to here are committed. After a lost drop record, `committed_index` may cover others too.
+  EntryIndex get_trusted_index() const { return header.gap.is_unbounded() ? 0 : header.committed_index; }
   /// Starts loading what the next insertion or commit changes.
   void prefetch_tail() const {
     if (!recent_entries_.empty()) {

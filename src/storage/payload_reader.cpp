@@ -197,7 +197,10 @@ void PayloadReader::complete_batch() {
     complete_test_read();
   }
   if (const std::error_code error = find_error(disk_reads_)) {
-    health_.record_error(error);
+    // The archive renames the file of a segment that has left the log.
+    if (error != std::errc::no_such_file_or_directory || segments_.get_release_count() == release_count_) {
+      health_.record_error(error);
+    }
     if (!retry_timer_.is_active()) {
       retry_timer_.start_after(kRetryDelay);
     }

@@ -5,29 +5,6 @@
 #include <fmt/format.h>
 
 namespace eagerpipe {
-namespace {
-
-void ignore_entry(const EntryPointer& /*entry*/) {}
-
-/// A copy of an entry can follow the entry that releases it, so releases are applied again after the last record.
-void apply_committed_releases(PartitionCopy& partition, std::vector<EntryPointer>& late_releasing_entries) {
-  std::vector<EntryPointer> releasing_entries;
-  for (const auto& [index, entry] : partition.get_entries()) {
-    if (index <= partition.header.committed_index && entry->fields.release_count > 0) {
-      releasing_entries.push_back(partition.find_entry(index));
-    }
-  }
-  for (const EntryPointer& entry : releasing_entries) {
-    bool is_late = false;
-    partition.apply_releases(
-        *entry, [&](const EntryPointer& released) { is_late |= released->record_position > entry->record_position; });
-    if (is_late) {
-      late_releasing_entries.push_back(entry);
-    }
-  }
-}
-
-}  // namespace
 
 void RecordReplayer::apply_record(const ParsedRecord& record, LogPosition position, bool is_payload_damaged) {
   Bytes upgraded_body;
@@ -117,13 +94,46 @@ void RecordReplayer::complete_partitions() {
     if (log_.has_lost_records) {
       partition.header.gap = IndexGap::make_unbounded();
     }
-    apply_committed_releases(partition, log_.late_releasing_entries);
+    apply_committed_releases(partition);
     attach_payloads(partition);
     if (!log_.layout.label.identity.is_known()) {
       for (const auto& [index, entry] : partition.get_entries()) {
         owner_.verify_entry(entry->get_view());
       }
     }
+  }
+  for (auto& [entry, is_committed] : log_.removed_entries) {
+    is_committed = is_committed && !log_.has_lost_records;
+    if (!entry->is_absent && attach_extents(*entry).first != entry->fields.payload_bytes) {
+      entry->extents.clear();
+    }
+  }
+}
+
+/// A copy of an entry can follow the entry that releases it, so releases are applied again after the last record.
+void RecordReplayer::apply_committed_releases(PartitionCopy& partition) {
+  std::vector<EntryPointer> releasing_entries;
+  for (const auto& [index, entry] : partition.get_entries()) {
+    if (index <= partition.header.committed_index && entry->fields.release_count > 0) {
+      releasing_entries.push_back(partition.find_entry(index));
+    }
+  }
+  for (const EntryPointer& entry : releasing_entries) {
+    bool is_late = false;
+    partition.apply_releases(*entry, [&](EntryPointer released) {
+      is_late |= released->record_position > entry->record_position;
+      record_removal(std::move(released));
+    });
+    if (is_late) {
+      log_.late_releasing_entries.push_back(entry);
+    }
+  }
+}
+
+void RecordReplayer::record_removal(EntryPointer entry) {
+  if (owner_.archive != nullptr) {
+    const bool is_committed = entry->fields.index <= log_.partitions[entry->fields.partition].get_trusted_index();
+    log_.removed_entries.push_back({std::move(entry), is_committed && !damage_.has_damage()});
   }
 }
 
@@ -154,7 +164,8 @@ void RecordReplayer::drop_entries(const DropRecord& drop) {
   const auto id = static_cast<PartitionId>(drop.partition);
   PartitionCopy& partition = get_partition(id);
   apply_logged_commit(id);
-  partition.remove_range(drop.first_index, drop.end_index, ignore_entry);
+  partition.remove_range(drop.first_index, drop.end_index,
+                         [this](EntryPointer entry) { record_removal(std::move(entry)); });
   // A dropped entry releases nothing.
   auto& releasing_entries = releasing_entries_[id];
   releasing_entries.erase(releasing_entries.lower_bound(drop.first_index),
@@ -180,8 +191,10 @@ void RecordReplayer::add_entry(ByteView body, LogPosition position) {
   if (const EntryPointer previous = partition.find_entry(index)) {
     if (previous->payload_id == entry->payload_id) {
       entry->extents = previous->extents;
+    } else if (previous->fields.epoch == entry->fields.epoch) {
+      record_removal(previous);
     }
-    partition.remove_range(index, index + 1, ignore_entry);
+    partition.remove_range(index, index + 1, [](const EntryPointer& /*entry*/) {});
   }
   claim_fragments(*entry);
   damage_.forget_entries(id, index, index + 1);
@@ -214,7 +227,8 @@ void RecordReplayer::apply_logged_commit(PartitionId id) {
   auto& releasing_entries = releasing_entries_[id];
   while (!log_.has_lost_records && !damage_.has_damage() && !releasing_entries.empty() &&
          releasing_entries.begin()->first <= partition.header.committed_index) {
-    partition.apply_releases(*releasing_entries.begin()->second, ignore_entry);
+    partition.apply_releases(*releasing_entries.begin()->second,
+                             [this](EntryPointer entry) { record_removal(std::move(entry)); });
     releasing_entries.erase(releasing_entries.begin());
   }
 }
@@ -242,7 +256,7 @@ void RecordReplayer::attach_payloads(PartitionCopy& partition) {
     }
   }
   for (const EntryIndex index : reclaimed_indexes) {
-    partition.remove_range(index, index + 1, ignore_entry);
+    partition.remove_range(index, index + 1, [](const EntryPointer& /*entry*/) {});
   }
 }
 

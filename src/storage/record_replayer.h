@@ -44,6 +44,8 @@ class RecordReplayer {
   void add_entry(ByteView body, LogPosition position);
   void claim_fragments(Entry& entry);
   void apply_logged_commit(PartitionId id);
+  void apply_committed_releases(PartitionCopy& partition);
+  void record_removal(EntryPointer entry);
   void attach_payloads(PartitionCopy& partition);
   /// Whether `entry` has claimed all its fragments, and none of them has a later copy.
   bool has_final_extents(const Entry& entry) const;

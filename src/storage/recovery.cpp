@@ -188,7 +188,8 @@ class LogScanner {
     for (; segment->first != last_sequence; ++segment) {
       scan_sealed_segment(segment->second, std::next(segment)->second);
     }
-    log_.layout.segments.push_back({last.file, scan_segment(last.header, last_bytes, last_batch_offset)});
+    const size_t last_size = scan_segment(last.header, last_bytes, last_batch_offset);
+    log_.layout.segments.push_back({.file = last.file, .size = last_size, .salt = last.header.salt});
   }
 
   /// Returns whether a segment of `size` bytes is verified. Calls go from the newest segment to the oldest.
@@ -238,7 +239,10 @@ class LogScanner {
       }
       if (const auto retained = layout.retained_segments.find(sequence); retained != layout.retained_segments.end()) {
         retained->second.file = segment.file;
+        retained->second.salt = segment.header.salt;
         request_index(segment, retained->second.index, take_verified_bytes(retained->second.size));
+      } else if (owner_.archive != nullptr) {
+        layout.freed_segments.push_back({sequence, segment.header.salt, segment.file});
       } else {
         layout.free_files.push_back(segment.file);
       }
@@ -285,7 +289,8 @@ class LogScanner {
       throw FormatError(fmt::format("the log's segment numbers jump from {} to {}", sequence, next.header.sequence));
     }
     const size_t size = gap > 0 ? kMaxFileBytes : std::min<uint64_t>(next.header.previous_segment_bytes, kMaxFileBytes);
-    log_.layout.segments.push_back({segment.file, size, get_index_location(segment, next)});
+    log_.layout.segments.push_back(
+        {.file = segment.file, .size = size, .index = get_index_location(segment, next), .salt = segment.header.salt});
     log_.layout.segments.resize(log_.layout.segments.size() + gap);
     const auto apply_item = [&](size_t offset, const ParsedRecord& record) {
       replayer_.apply_record(record, make_position(sequence, offset), false);

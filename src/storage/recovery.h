@@ -8,6 +8,7 @@
 
 #include "runtime/disk.h"
 #include "storage/partition_copy.h"
+#include "storage/segment_archive.h"
 
 namespace eagerpipe {
 
@@ -22,6 +23,7 @@ struct StoredSegment {
   IndexLocation index;
   /// Of a retained segment's RetentionRecord.
   LogPosition retention_position = 0;
+  uint64_t salt = 0;
 };
 
 /// Which files hold the log.
@@ -32,10 +34,18 @@ struct SegmentLayout {
   /// By sequence number, which is below `head_sequence`.
   std::map<uint64_t, StoredSegment> retained_segments;
   std::vector<FileId> free_files;
+  /// With a SegmentArchive, these free files are listed here instead, because a crash may have preceded their
+  /// archiving.
+  std::vector<SegmentIdentity> freed_segments;
   /// Above every file that exists or that a label excludes.
   FileId next_file = 0;
   /// For the next segment. `limit_bytes` is that of the previous process, or 0 if it is not known.
   SegmentLabel label;
+};
+
+struct RemovedEntry {
+  EntryPointer entry;
+  bool is_committed = false;
 };
 
 struct RecoveredLog {
@@ -44,6 +54,8 @@ struct RecoveredLog {
   std::vector<PartitionCopy> partitions;
   /// Each has released an entry whose record follows its own. Some may be released themselves.
   std::vector<EntryPointer> late_releasing_entries;
+  /// With a SegmentArchive: the entries that were released, dropped or replaced.
+  std::vector<RemovedEntry> removed_entries;
   /// The segments in which synced bytes are damaged, and the last of them, or 0.
   std::set<uint64_t> damaged_sequences;
   uint64_t damaged_sequence = 0;

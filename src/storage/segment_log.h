@@ -31,6 +31,7 @@ struct Segment {
   IndexLocation index;
   /// Of a retained segment's RetentionRecord.
   LogPosition retention_position = 0;
+  uint64_t salt = 0;
 };
 
 /// Appends records to a sequence of recycled segment files, with group commit. One batch is written at a time, so the
@@ -48,9 +49,9 @@ class SegmentLog {
   };
 
   /// `on_progress` runs after each batch has become durable. `has_index_space` says whether a new segment gets an
-  /// index.
+  /// index. `archive` may be null.
   SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLayout layout, uint64_t limit_bytes,
-             std::function<void()> on_progress, std::function<bool()> has_index_space);
+             std::function<void()> on_progress, std::function<bool()> has_index_space, SegmentArchive* archive);
 
   /// Removes the free files beyond the limit. Creates files until the log has `preallocated_bytes`. It leaves at least
   /// one file, which tells a log that was never written from a wiped one.
@@ -68,8 +69,8 @@ class SegmentLog {
   LogPosition append_fragment(const FragmentRecord& record, ByteView prefix, const Slice& data);
   /// Appends nothing more to the segments up to `sequence`.
   void seal_segments(uint64_t sequence);
-  /// Takes the head or a retained segment out of the log. Its file is reused once everything appended so far is
-  /// durable.
+  /// Takes the head or a retained segment out of the log. Its file is reused or archived once everything appended so
+  /// far is durable.
   void release_segment(uint64_t sequence);
   /// Moves the head past a segment whose live bytes are all fragments, and keeps those where they are.
   void retain_head_segment();
@@ -81,7 +82,7 @@ class SegmentLog {
   /// Segments that may still be opened. The limit is exceeded rather than a record refused.
   int64_t get_free_segment_count() const {
     return static_cast<int64_t>(max_segment_count_) -
-           static_cast<int64_t>(get_segment_count() + released_files_.size());
+           static_cast<int64_t>(get_segment_count() + released_segments_.size());
   }
   size_t get_segment_count() const { return segments_.size() + retained_segments_.size(); }
   size_t get_max_segment_count() const { return max_segment_count_; }
@@ -122,6 +123,14 @@ class SegmentLog {
     std::vector<Slice> buffers;
   };
 
+  struct ReleasedSegment {
+    /// The log includes the segment until this position is durable.
+    LogPosition position = 0;
+    /// Null if its file is lost.
+    std::optional<SegmentIdentity> identity;
+  };
+
+  void archive_segment(const SegmentIdentity& segment);
   /// Makes the last batch take `size` more bytes, by starting a batch or a segment if need be.
   void prepare_batch(size_t size);
   /// Pads the open batch, if there is one, to whole blocks.
@@ -159,12 +168,14 @@ class SegmentLog {
   size_t max_segment_count_;
   const std::function<void()> on_progress_;
   const std::function<bool()> has_index_space_;
+  SegmentArchive* const archive_;
 
   uint64_t head_sequence_;
   std::deque<Segment> segments_;
   std::map<uint64_t, Segment> retained_segments_;
-  /// Released segments that the log includes until that position is durable.
-  std::deque<std::pair<LogPosition, std::optional<FileId>>> released_files_;
+  std::deque<ReleasedSegment> released_segments_;
+  /// The files that the archive may return. They count as free, so that a slow archive delays no writer.
+  size_t archived_file_count_ = 0;
   /// Reused last in, first out, so a log that is nearly empty keeps to a few files.
   std::vector<FileId> free_files_;
   FileId next_file_;

@@ -167,14 +167,15 @@ enum class Service : uint8_t {
   kControl = 7,
   kProbe = 8,
   kLocator = 9,
+  kArchive = 10,
 };
 
 inline bool is_client_service(Service service) {
   return service == Service::kMap || service == Service::kTap || service == Service::kConsumer ||
-         service == Service::kLocator;
+         service == Service::kLocator || service == Service::kArchive;
 }
 
-enum class CredentialKind : uint8_t { kTap, kConsumer, kAdmin, kNode };
+enum class CredentialKind : uint8_t { kTap, kConsumer, kAdmin, kNode, kAnalyst };
 
 /// Who connected, according to the credential in the handshake.
 struct PeerIdentity {

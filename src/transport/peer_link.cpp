@@ -105,7 +105,7 @@ PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service serv
                             is_client_service(service))) {
   handler_ = &handler;
   endpoint_ = endpoint;
-  if (service == Service::kTap || service == Service::kConsumer) {
+  if (service == Service::kTap || service == Service::kConsumer || service == Service::kArchive) {
     timeouts_.make_adaptive(&context.access_network_delay);
   } else if (service == Service::kFeedback) {
     timeouts_.extend_handshake_timeout();

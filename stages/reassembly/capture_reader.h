@@ -61,6 +61,11 @@ class CaptureReader {
   uint64_t get_offset() const { return offset_; }
   /// The bytes that were taken from the input.
   uint64_t get_input_bytes() const { return offset_ + get_buffered().size(); }
+  /// Where the buffered record ends, according to its header.
+  uint64_t find_record_end() const {
+    return offset_ +
+           (get_buffered().size() < CaptureFramer::kHeaderBytes ? 0 : get_framer().measure(get_buffered().data()).size);
+  }
   bool is_within_damage() const { return is_searching_; }
   /// Only a file header can end the current damage.
   bool needs_file_header() const { return is_searching_ && get_framer().get_format() == CaptureFormat::kUnknown; }

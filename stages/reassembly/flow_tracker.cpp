@@ -13,8 +13,6 @@
 namespace eagerpipe {
 namespace {
 
-/// Also the longest time for which a timer is set, so that a close never has to move one.
-constexpr uint64_t kClosedTimeoutNs = 30 * kSecondNs;
 constexpr uint64_t kUpdateIntervalNs = 60 * kSecondNs;
 /// With so many segments that contradict a connection and none that continues it, it has ended.
 constexpr size_t kMaxCandidateCount = 16;
@@ -50,8 +48,8 @@ uint64_t compute_first_flow_id(const StreamInfo& stream) {
 
 }  // namespace
 
-FlowTracker::FlowTracker(const StreamInfo& stream, StreamContext& context)
-    : context_(context), tcp_(context), first_flow_id_(compute_first_flow_id(stream)) {}
+FlowTracker::FlowTracker(const StreamInfo& stream, StreamContext& context, const PacketObserver* observer)
+    : context_(context), observer_(observer), tcp_(context), first_flow_id_(compute_first_flow_id(stream)) {}
 
 template <class Change>
 void FlowTracker::change_flow(Flow& flow, Change change) {
@@ -278,7 +276,7 @@ void FlowTracker::resolve_candidates(Flow& flow, Predicate is_accepted) {
     const Direction direction = flow.get_direction(candidate.source_index);
     if (classify_segment(flow, direction, packet) != SegmentClass::kCurrentConnection) {
       if (!verdicts[index]) {
-        flow.count_packet(direction, packet, candidate.origin, candidate.time_ns);
+        count_packet(flow, direction, packet, candidate.origin, candidate.time_ns);
         tcp_.count_stray_segment(packet);
         continue;
       }
@@ -478,7 +476,7 @@ void FlowTracker::track_packet(Flow& flow, uint8_t source_index, const DecodedPa
   const int64_t idle_ns = std::min(time_ns - flow.counters.end_ns,
                                    static_cast<int64_t>(context_.get_clock_ns() - flow.last_packet_clock_ns));
   flow.last_packet_clock_ns = context_.get_clock_ns();
-  flow.count_packet(direction, packet, origin, time_ns);
+  count_packet(flow, direction, packet, origin, time_ns);
   if (packet.protocol == kTcp) {
     tcp_.add_segment(flow, direction, packet, time_ns, idle_ns);
     tcp_.skip_lost_bytes(flow);

@@ -8,10 +8,14 @@
 #include "eagerpipe/stream.h"
 #include "stages/reassembly/flood_filter.h"
 #include "stages/reassembly/flow_table.h"
+#include "stages/reassembly/reassembly_stage.h"
 #include "stages/reassembly/stream_context.h"
 #include "stages/reassembly/tcp_reassembler.h"
 
 namespace eagerpipe {
+
+/// Of a closed TCP flow. It is also the longest time for which a timer is set, so that a close never has to move one.
+inline constexpr uint64_t kClosedTimeoutNs = 30 * kSecondNs;
 
 /// One stream's flows: assigns packets to them, and ends them by timeout, at the state limit or with the stream.
 ///
@@ -19,7 +23,7 @@ namespace eagerpipe {
 /// heap gives every order that the output depends on; the hash table is never iterated.
 class FlowTracker {
  public:
-  FlowTracker(const StreamInfo& stream, StreamContext& context);
+  FlowTracker(const StreamInfo& stream, StreamContext& context, const PacketObserver* observer = nullptr);
 
   void add_packet(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns);
 
@@ -131,6 +135,14 @@ class FlowTracker {
   void track_packet(Flow& flow, uint8_t source_index, const DecodedPacket& packet, const PacketOrigin& origin,
                     int64_t time_ns);
 
+  void count_packet(Flow& flow, Direction direction, const DecodedPacket& packet, const PacketOrigin& origin,
+                    int64_t time_ns) {
+    flow.count_packet(direction, packet, origin, time_ns);
+    if (observer_ != nullptr) [[unlikely]] {
+      (*observer_)(flow, origin);
+    }
+  }
+
   Flow& create_flow(const FlowKey& key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns,
                     uint32_t first_sequence_number);
 
@@ -150,6 +162,7 @@ class FlowTracker {
   void fire_timer();
 
   StreamContext& context_;
+  const PacketObserver* observer_;
   FlowTable flows_;
   /// A min-heap that owns the flows.
   std::vector<Timer> timers_;

@@ -54,10 +54,15 @@ FragmentTable::Datagram FragmentTable::FragmentSet::concatenate() const {
   return datagram;
 }
 
-std::optional<FragmentTable::Datagram> FragmentTable::add(DecodedPacket fragment, const PacketOrigin& origin,
-                                                          StreamContext& context) {
+FlowKey FragmentTable::make_key(const DecodedPacket& fragment) {
   FlowKey key = make_flow_key(fragment, std::bit_cast<std::array<uint16_t, 2>>(fragment.fragment_id), 0);
   key.transport |= uint64_t{static_cast<uint8_t>(fragment.fragment_kind)} << 40;
+  return key;
+}
+
+std::optional<FragmentTable::Datagram> FragmentTable::add(DecodedPacket fragment, const PacketOrigin& origin,
+                                                          StreamContext& context) {
+  const FlowKey key = make_key(fragment);
   auto position = entries_.end();
   Entry entry = take_entry(key, position, context);
   if (fragment.fragment_kind == FragmentKind::kWireless) {

@@ -25,6 +25,9 @@ class FragmentTable {
     PacketOrigin origin;
   };
 
+  /// Identifies the datagram of `fragment`.
+  static FlowKey make_key(const DecodedPacket& fragment);
+
   /// Returns the datagram's payload if `fragment` completes it.
   std::optional<Datagram> add(DecodedPacket fragment, const PacketOrigin& origin, StreamContext& context);
 

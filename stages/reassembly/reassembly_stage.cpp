@@ -38,8 +38,8 @@ Anomaly get_anomaly(DecodeStatus status) {
 class ReassemblyProcessor final : public StreamProcessor {
  public:
   ReassemblyProcessor(const ReassemblySettings& settings, PayloadHasher& hasher, const StreamInfo& stream,
-                      ByteView snapshot)
-      : is_lane_(stream.lane_count > 1), context_(settings, hasher), flows_(stream, context_) {
+                      ByteView snapshot, const PacketObserver* observer)
+      : is_lane_(stream.lane_count > 1), context_(settings, hasher), flows_(stream, context_, observer) {
     if (!snapshot.empty()) {
       restore(snapshot);
     }
@@ -401,22 +401,29 @@ class ReassemblyProcessor final : public StreamProcessor {
 
 class ReassemblyStage final : public Stage {
  public:
-  explicit ReassemblyStage(const ReassemblySettings& settings) : settings_(settings) {}
+  ReassemblyStage(const ReassemblySettings& settings, const PacketObserver* observer)
+      : settings_(settings), observer_(observer) {}
 
   std::unique_ptr<StreamProcessor> create_processor(const StreamInfo& stream, uint32_t /*pipeline_version*/,
                                                     ByteView snapshot) override {
-    return std::make_unique<ReassemblyProcessor>(settings_, hasher_, stream, snapshot);
+    return std::make_unique<ReassemblyProcessor>(settings_, hasher_, stream, snapshot, observer_);
   }
 
  private:
   ReassemblySettings settings_;
+  const PacketObserver* observer_;
   PayloadHasher hasher_;
 };
 
 }  // namespace
 
 std::unique_ptr<Stage> create_reassembly_stage(std::string_view settings_json) {
-  return std::make_unique<ReassemblyStage>(parse_reassembly_settings(settings_json));
+  return std::make_unique<ReassemblyStage>(parse_reassembly_settings(settings_json), nullptr);
+}
+
+std::unique_ptr<Stage> create_observed_reassembly_stage(const ReassemblySettings& settings,
+                                                        const PacketObserver& observer) {
+  return std::make_unique<ReassemblyStage>(settings, &observer);
 }
 
 }  // namespace eagerpipe

@@ -20,9 +20,9 @@ std::string describe_entry(const Entry* entry) {
     return "none";
   }
   const EntryFields& fields = entry->fields;
-  std::string text = fmt::format("{} {} {} {} {} {} {} {} {} {}", fields.index, fields.key, fields.epoch,
+  std::string text = fmt::format("{} {} {} {} {} {} {} {} {} {} {}", fields.index, fields.key, fields.epoch,
                                  fields.payload_bytes, fields.partition, fields.metadata_bytes, entry->payload_id,
-                                 entry->record_position, entry->is_absent, to_text(entry->tail));
+                                 entry->record_position, entry->is_absent, entry->is_archived, to_text(entry->tail));
   for (const Extent& extent : entry->extents) {
     text += fmt::format(" {}:{}+{}:{}", extent.position, extent.payload_offset, extent.size, extent.crc);
   }
@@ -48,6 +48,7 @@ Entry make_result(EntryIndex index, std::mt19937_64& random) {
 Entry make_random_entry(EntryIndex index, std::mt19937_64& random) {
   Entry entry = make_result(index, random);
   entry.fields.key = random() % 5;
+  entry.is_archived = index % 3 == 0;
   entry.fields.epoch = random() % 20 == 0 ? static_cast<uint32_t>(random()) : 1024;
   switch (random() % 12) {
     case 0:

@@ -1,0 +1,2 @@
+eagerpipe_add_library(archive
+  eagerpipe_reassembly eagerpipe_routing eagerpipe_storage nlohmann_json::nlohmann_json)

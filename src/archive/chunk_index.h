@@ -1,0 +1,94 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include "archive/archive_files.h"
+#include "archive/index_format.h"
+
+namespace eagerpipe {
+
+/// Finds the chunks of one shard's archive. The newest are in memory and in a journal, which is then sorted by stream
+/// into an index file. Only the directories of those files stay in memory, so a lookup reads one block per run, however
+/// large the archive is.
+///
+/// Methods block. One thread calls those that are not const, and any thread the others.
+class ChunkIndex {
+ public:
+  struct IndexFile {
+    uint64_t size = 0;
+    int64_t first_time_s = INT64_MAX;
+    int64_t last_time_s = 0;
+    std::vector<uint64_t> segment_ids;
+  };
+
+  explicit ChunkIndex(ArchiveFiles& files) : files_(files) {}
+
+  /// Loads its own among `files`. A damaged one is logged and left out.
+  void load(const std::vector<FileStatus>& files);
+  const IndexedPosition& get_indexed_position() const { return indexed_position_; }
+
+  /// Queries see the chunks at once. If the write throws Error, the next call repeats it.
+  void add_chunks(JournalBlock block);
+  /// The journal has the chunks that no index file has.
+  const IndexFile& get_journal() const { return journal_; }
+  uint64_t get_journal_payload_bytes() const { return journal_payload_bytes_; }
+  /// Replaces the journal by an index file. Throws Error.
+  void seal_journal();
+  /// Gives up the journal's chunks, to bound the memory while the disk fails.
+  void discard_journal();
+
+  /// By number, the oldest first.
+  const std::map<uint64_t, IndexFile>& get_index_files() const { return index_files_; }
+  /// Remembers that its chunks have expired. Throws Error.
+  void remove_index_file(uint64_t number, int64_t time_s);
+  bool has_extent_in(uint64_t segment_id) const { return reference_counts_.contains(segment_id); }
+  uint64_t get_file_bytes() const { return index_bytes_ + journal_.size; }
+
+  std::vector<StreamListing> list_streams(const ListStreams& request) const;
+  /// Visits the records with a sequence in [first_sequence, end_sequence), except those of unreadable blocks.
+  void visit_chunks(const StreamKey& stream, uint64_t first_sequence, uint64_t end_sequence,
+                    absl::FunctionRef<void(ChunkRecord&)> visitor) const;
+
+ private:
+  struct Stream {
+    /// With the number of their index file, ascending.
+    std::vector<std::pair<uint64_t, IndexRun>> runs;
+    /// In order of their identities.
+    std::vector<ChunkRecord> journal_records;
+    ChunkSpan expired;
+    int64_t expiry_time_s = 0;
+  };
+
+  void load_index_file(uint64_t number, const FileStatus& file);
+  void load_journal(const FileStatus& file);
+  void insert_chunks(std::vector<StreamChunk> chunks);
+  /// The caller holds the mutex.
+  void insert_directory(uint64_t number, uint64_t file_bytes, IndexDirectory directory);
+  /// The caller holds the mutex.
+  void clear_journal();
+  void release_segments(const std::vector<uint64_t>& segment_ids);
+  void write_expired_streams();
+  void replace_file(const std::string& name, ByteView bytes);
+
+  ArchiveFiles& files_;
+  /// Guards `streams_` against the const methods.
+  mutable std::mutex mutex_;
+  std::map<StreamKey, Stream> streams_;
+  std::map<uint64_t, IndexFile> index_files_;
+  uint64_t index_bytes_ = 0;
+  /// For each segment, the index files and the journal that name it.
+  absl::flat_hash_map<uint64_t, uint32_t> reference_counts_;
+  IndexedPosition indexed_position_;
+  /// The journal's, and that of the index file which replaces it.
+  uint64_t journal_number_ = 1;
+  /// Its size includes `unwritten_blocks_`.
+  IndexFile journal_;
+  uint64_t journal_payload_bytes_ = 0;
+  Bytes unwritten_blocks_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,44 @@
+// A Bloom filter of the flows in one chunk, so that a query reads only the chunks that may have its packets. The hash
+// and the filter are stored data.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "stages/reassembly/capture_parser.h"
+#include "stages/reassembly/flow_key.h"
+
+namespace eagerpipe {
+
+/// Of the addresses, ports and protocol, in either direction. VLANs and tunnels do not count.
+uint64_t hash_flow_key(const FlowKey& key);
+uint64_t hash_endpoints(const DecodedPacket& packet);
+
+enum class RecordKind : uint8_t {
+  kWhole,
+  /// Only the first fragment of a datagram shows its flow.
+  kFragment,
+  /// A first fragment that is too short to show its flow.
+  kOpaqueFragment,
+};
+
+/// Passes the innermost packets of a record to `visitor`: one, or several for an aggregate, or none.
+RecordKind visit_innermost_packets(const CapturedPacket& captured,
+                                   absl::FunctionRef<void(const DecodedPacket&)> visitor);
+
+class FlowFilterBuilder {
+ public:
+  explicit FlowFilterBuilder(size_t chunk_bytes);
+
+  void insert(uint64_t hash);
+  /// Returns the smallest filter with few false positives, if that fits into `max_bytes`. It may be empty.
+  Bytes finish(size_t max_bytes) &&;
+
+ private:
+  Bytes bits_;
+  uint64_t last_hash_ = 0;
+};
+
+/// An empty `filter` may contain any flow.
+bool may_contain_flow(ByteView filter, uint64_t hash);
+
+}  // namespace eagerpipe

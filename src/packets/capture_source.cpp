@@ -1,0 +1,143 @@
+#include "packets/capture_source.h"
+
+#include <algorithm>
+
+namespace eagerpipe {
+namespace {
+
+using InputState = CaptureReader::InputState;
+
+/// Bounds the descriptors in memory.
+constexpr size_t kMaxStepCount = 16'384;
+
+bool has_payload(const ChunkPointer& chunk) {
+  return chunk != nullptr && (!chunk->shards.empty() || chunk->descriptor.byte_count == 0);
+}
+
+}  // namespace
+
+void CaptureSource::read_packets(const std::vector<uint64_t>& sequences, PacketVisitor visitor,
+                                 MissingHandler on_missing) {
+  for (auto sequence = sequences.begin(); sequence != sequences.end();) {
+    std::vector<Step> steps;
+    for (; sequence != sequences.end() && steps.size() < kMaxStepCount; ++sequence) {
+      const ChunkLocation location = locator_.locate_chunk(*sequence);
+      has_payload(location.chunk) ? plan_chunk(location.chunk, steps)
+                                  : on_missing(MissingRange::from_location(location));
+    }
+    std::vector<ChunkPointer> chunks(steps.size());
+    std::ranges::transform(steps, chunks.begin(), &Step::chunk);
+    ChunkFetcher fetcher(context_.caller, locator_.get_stream(), std::move(chunks), context_.purpose);
+    for (const Step& step : steps) {
+      const LocatedChunk& chunk = *step.chunk;
+      const FetchedChunk fetched = fetcher.take_next_chunk();
+      const auto report_missing = [&](MissingReason reason) {
+        if (step.is_selected && chunk.descriptor.byte_count > 0) {
+          on_missing({ChunkSpan::from_chunk(chunk.descriptor), reason});
+        }
+      };
+      if (fetched.state != PayloadState::kPresent) {
+        reader_.reset();
+        report_missing(fetched.state == PayloadState::kExpired ? MissingReason::kExpired : MissingReason::kUnavailable);
+        continue;
+      }
+      if (!reader_ || next_sequence_ != chunk.get_sequence()) {
+        lacks_record_ = !restart_reader(chunk);
+      }
+      if (lacks_record_) {
+        report_missing(MissingReason::kUnreadable);
+      }
+      if (reader_) {
+        read_chunk(step, fetched, visitor);
+      }
+      context_.on_progress(chunk.descriptor.byte_count);
+    }
+  }
+}
+
+void CaptureSource::plan_chunk(const ChunkPointer& chunk, std::vector<Step>& steps) {
+  const uint64_t planned_sequence = !steps.empty() ? steps.back().chunk->get_sequence() + 1
+                                    : reader_      ? next_sequence_
+                                                   : UINT64_MAX;
+  const size_t planned_count = steps.size();
+  steps.push_back({chunk, true});
+  // The chunks before it are needed up to one that contains the start of its first record, and has a reader.
+  uint64_t start_offset = UINT64_MAX;
+  for (ChunkPointer first = chunk; first->get_sequence() != planned_sequence && first->get_sequence() > 0;) {
+    const std::optional<CaptureReader> reader = load_reader(*first);
+    start_offset = start_offset == UINT64_MAX && reader ? reader->get_input_bytes() : start_offset;
+    const bool is_start = reader && start_offset >= first->descriptor.offset;
+    first = is_start ? nullptr : locator_.locate_chunk(first->get_sequence() - 1).chunk;
+    if (!has_payload(first)) {
+      break;
+    }
+    steps.push_back({first, false});
+  }
+  std::reverse(steps.begin() + static_cast<ptrdiff_t>(planned_count), steps.end());
+}
+
+std::optional<CaptureReader> CaptureSource::load_reader(const LocatedChunk& chunk) {
+  const ChunkDescriptor& descriptor = chunk.descriptor;
+  if (chunk.get_sequence() == 0 || descriptor.summary.starts_file) {
+    CaptureReader reader;
+    reader.skip_to(descriptor.offset);
+    return reader;
+  }
+  const ChunkPointer previous = locator_.locate_chunk(chunk.get_sequence() - 1).chunk;
+  if (previous != nullptr && previous->descriptor.end_state.is_known() &&
+      previous->descriptor.end_state.input_bytes == descriptor.offset) {
+    return previous->descriptor.end_state.load_reader();
+  }
+  if (!descriptor.summary.is_self_contained || !descriptor.end_state.is_known()) {
+    return std::nullopt;
+  }
+  CaptureReader reader = descriptor.end_state.load_reader();
+  reader.skip_to(descriptor.summary.start_offset);
+  return reader;
+}
+
+bool CaptureSource::restart_reader(const LocatedChunk& chunk) {
+  const ChunkDescriptor& descriptor = chunk.descriptor;
+  const int64_t previous_time_ns =
+      chunk.get_sequence() == 0 ? 0 : locator_.locate_chunk(chunk.get_sequence() - 1).span.times.max_ns;
+  time_ns_ = previous_time_ns == INT64_MAX ? 0 : std::max<int64_t>(previous_time_ns, 0);
+  reader_ = load_reader(chunk);
+  if (!reader_ || reader_->get_input_bytes() == descriptor.offset) {
+    return reader_.has_value();
+  }
+  // The first record starts in an earlier chunk. The reader resumes at the next one, or else after this chunk's last.
+  if (descriptor.summary.aligned_offset != UINT64_MAX && descriptor.summary.is_self_contained) {
+    reader_->skip_to(descriptor.summary.aligned_offset);
+  } else if (descriptor.end_state.is_known() &&
+             descriptor.end_state.load_reader().get_input_bytes() >= descriptor.offset) {
+    reader_ = descriptor.end_state.load_reader();
+  } else {
+    reader_.reset();
+  }
+  return false;
+}
+
+void CaptureSource::read_chunk(const Step& step, const FetchedChunk& fetched, PacketVisitor visitor) {
+  const ChunkDescriptor& descriptor = step.chunk->descriptor;
+  CaptureReader& reader = *reader_;
+  const auto read_items = [&](ByteView input, InputState state) {
+    for (CaptureReader::Item item; reader.read_item(input, state, item);) {
+      if (item.outcome == CaptureParser::Outcome::kPacket && step.is_selected) {
+        time_ns_ = std::max(time_ns_, item.packet.time_ns);
+        const int64_t time_ns = item.packet.time_ns == CapturedPacket::kNoTime ? time_ns_ : item.packet.time_ns;
+        visitor({item.packet, time_ns, item.offset, descriptor.identity.sequence});
+      }
+    }
+  };
+  uint64_t skipped_bytes = reader.get_input_bytes() - std::min(reader.get_input_bytes(), descriptor.offset);
+  for (const ByteView part : fetched.parts) {
+    const size_t size = std::min<uint64_t>(skipped_bytes, part.size());
+    skipped_bytes -= size;
+    read_items(part.subspan(size), InputState::kOpen);
+  }
+  read_items({}, descriptor.is_last ? InputState::kEnded : InputState::kPaused);
+  next_sequence_ = descriptor.identity.sequence + 1;
+  lacks_record_ = false;
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "packets/chunk_fetcher.h"
+#include "packets/packet_source.h"
+#include "stages/reassembly/capture_reader.h"
+
+namespace eagerpipe {
+
+/// The packets of a stream of capture files, in any of its chunks. It starts from the reader's state that ingress has
+/// stored with the previous chunk, or if there is none, from an earlier chunk.
+class CaptureSource final : public PacketSource {
+ public:
+  CaptureSource(const ReadContext& context, StreamKey stream, const ShardListings& listings)
+      : context_(context), locator_(context.caller, std::move(stream), listings) {}
+
+  const std::vector<ChunkSpan>& get_spans() const override { return locator_.get_spans(); }
+  uint64_t get_end_sequence() const override { return locator_.get_end_sequence(); }
+  std::vector<ChunkLocation> list_gaps() const override { return locator_.list_gaps(); }
+  void set_flow_hashes(const std::vector<uint64_t>& hashes) override { locator_.set_flow_hashes(hashes); }
+  ChunkLocation locate_chunk(uint64_t sequence) override { return locator_.locate_chunk(sequence); }
+  void prefetch_chunks(uint64_t first_sequence, uint64_t end_sequence) override {
+    locator_.prefetch_chunks(first_sequence, end_sequence);
+  }
+  void read_packets(const std::vector<uint64_t>& sequences, PacketVisitor visitor, MissingHandler on_missing) override;
+
+ private:
+  /// A chunk to read, for its packets or only to reach a later one.
+  struct Step {
+    ChunkPointer chunk;
+    bool is_selected = false;
+  };
+
+  void plan_chunk(const ChunkPointer& chunk, std::vector<Step>& steps);
+  /// A reader whose next input is at the chunk's start, or at the start of its first record.
+  std::optional<CaptureReader> load_reader(const LocatedChunk& chunk);
+  /// Prepares `reader_` for a chunk that does not follow the last one. Returns whether it can read every record.
+  bool restart_reader(const LocatedChunk& chunk);
+  void read_chunk(const Step& step, const FetchedChunk& fetched, PacketVisitor visitor);
+
+  const ReadContext& context_;
+  ChunkLocator locator_;
+  /// If it is set, it has read up to the chunk `next_sequence_`.
+  std::optional<CaptureReader> reader_;
+  uint64_t next_sequence_ = 0;
+  /// It has missed the start of the record that is unfinished there.
+  bool lacks_record_ = false;
+  int64_t time_ns_ = 0;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,1 @@
+eagerpipe_add_test(archive eagerpipe_packets eagerpipe_sim eagerpipe_traffic)
