@@ -8,6 +8,12 @@
 #include "routing/host_affinity.h"
 
 namespace eagerpipe {
+namespace {
+
+/// The most that earlier delays extend the timeout of an ejection.
+constexpr Duration kMaxTransientDelay = 1s;
+
+}  // namespace
 
 RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop) {
   return {.cause = RouteReset::Cause::kHopLost,
@@ -82,6 +88,7 @@ bool NodeSelector::try_limit_link(ShardId shard, double byte_rate) {
 void NodeSelector::end_interval() {
   const TimePoint now = context_.loop.get_time();
   const Duration elapsed = now - std::exchange(interval_start_, now);
+  transient_delay_ -= transient_delay_ / (kLoadControl.estimate_lifetime / kLoadControl.interval);
   scheduling_delay_ -= scheduling_delay_ / (kLoadControl.estimate_lifetime / kLoadControl.interval);
   scheduling_delay_ =
       std::max(scheduling_delay_, std::min(elapsed - kLoadControl.interval, kLoadControl.min_hop_timeout));
@@ -141,6 +148,13 @@ void NodeSelector::measure_link(PeerSet::Peer& peer, Duration elapsed, double pr
   peer.backlogged_rate =
       peer.backlogged_time > 0s ? static_cast<double>(peer.backlogged_bytes + 1) / to_seconds(peer.backlogged_time) : 0;
 
+  peer.peak_delay = std::max(peer.peak_delay, from_seconds(peer.get_delay_s()));
+  if (from_seconds(peer.get_delay_s()) < kLoadControl.target_delay) {
+    const Duration peak_delay = std::min(std::exchange(peer.peak_delay, {}), kMaxTransientDelay);
+    // A shard that has lost its streams may only be idle.
+    transient_delay_ = std::max(transient_delay_, peer.is_healthy && peer.weight > 0 ? peak_delay : 0s);
+  }
+
   const bool has_unused_ports = peer.is_healthy && peer.weight == 0 && peer.report.port_capacity > 0;
   // Filler would starve the streams that have not left this link or the node's slow ports yet.
   const bool has_limited_streams =
@@ -178,7 +192,8 @@ void NodeSelector::control_peer(PeerLoads peers, PeerSet::Peer& peer) {
     peers_.get_link(peer.shard).send(notice);
   }
 
-  if (should_eject(peers, peer, scheduling_delay_)) {
+  if (should_eject(peers, peer,
+                   from_seconds(kLoadControl.outlier_ratio * to_seconds(scheduling_delay_)) + transient_delay_)) {
     const std::string& name = context_.map.get().nodes[peer.shard.node].name;
     if (peer.is_healthy) {
       spdlog::warn("ejecting shard {} of node {}: its standing delay is {:.2f} s, of which {:.2f} s are on its link",

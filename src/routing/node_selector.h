@@ -78,6 +78,9 @@ class NodeSelector {
   TimePoint interval_start_;
   /// A decaying maximum of this shard's timer delays. If its machine is short of CPU, the peers' may be too.
   Duration scheduling_delay_{};
+  /// A decaying maximum of the peers' delays that have ended by themselves. An ejection for such a delay would begin
+  /// its replay when the delay ends.
+  Duration transient_delay_{};
   /// Streams return to this host only while this is healthy. It is ejected whenever the host cannot take a stream, so
   /// the pause doubles with each relapse.
   PeerHealth host_health_;

@@ -20,19 +20,26 @@ std::vector<ShardId> list_shards(const ClusterMap& map, std::string_view role) {
   return shards;
 }
 
+/// Returns how many of a stage's `shard_count` shards each of `producer_count` producers uses. A subset balances less
+/// well, so it must save most links, either of a producer or of a shard.
+size_t compute_window_count(size_t shard_count, size_t producer_count) {
+  constexpr size_t kMaxProducersPerShard = 32;
+  constexpr size_t kMinWindowCount = 3;
+  const size_t min_producer_count = kLoadControl.min_producers_per_shard;
+  const size_t max_count = std::max(kMaxProducersPerShard * shard_count / producer_count, kMinWindowCount);
+  const size_t large_stage_count = std::max(min_producer_count * shard_count / producer_count, min_producer_count + 1);
+  return std::min(max_count, shard_count > min_producer_count * min_producer_count ? large_stage_count : shard_count);
+}
+
 /// Returns the shards of `role` that `producer` uses. Each link costs reports, acknowledgments and keepalives, so in a
 /// large stage it is a window in which each shard has about as many producers as any other (journal/scale.md).
 /// The shards of the producer's host are always among them.
 std::vector<ShardId> select_subset(const ClusterMap& map, std::string_view role, ShardId producer) {
   std::vector<ShardId> shards = list_shards(map, role);
-  const size_t producers_per_shard = kLoadControl.min_producers_per_shard;
-  // A subset balances less well, so it must save most links.
-  if (shards.size() > producers_per_shard * producers_per_shard) {
-    const std::vector<ShardId> producers = list_shards(map, map.nodes[producer.node].role);
-    const auto rank = static_cast<size_t>(std::ranges::find(producers, producer) - producers.begin());
-    const size_t producer_count = std::max(producers.size(), rank + 1);
-    const size_t window_count =
-        std::clamp(producers_per_shard * shards.size() / producer_count, producers_per_shard + 1, shards.size());
+  const std::vector<ShardId> producers = list_shards(map, map.nodes[producer.node].role);
+  const auto rank = static_cast<size_t>(std::ranges::find(producers, producer) - producers.begin());
+  const size_t producer_count = std::max(producers.size(), rank + 1);
+  if (const size_t window_count = compute_window_count(shards.size(), producer_count); window_count < shards.size()) {
     std::ranges::rotate(shards, shards.begin() + rank * shards.size() / producer_count);
     const auto is_local = [&](ShardId shard) {
       return map.nodes[shard.node].shares_host_with(map.nodes[producer.node]);

@@ -22,6 +22,8 @@ class PeerSet {
     TimePoint link_capacity_expiry_time;
     /// The link's delay at the end of the previous interval.
     Duration previous_link_delay{};
+    /// Since the peer last had no standing delay.
+    Duration peak_delay{};
     /// The length and the acknowledged bytes of the intervals with a backlog, since the link last delivered without
     /// one.
     Duration backlogged_time{};

@@ -305,12 +305,11 @@ bool is_link_slow(PeerLoads peers, const PeerLoad& peer, double demand) {
          peer.backlogged_rate < std::max(demand, compute_usual_link_rate(peers, peer));
 }
 
-bool should_eject(PeerLoads peers, const PeerLoad& peer, Duration scheduling_delay) {
+bool should_eject(PeerLoads peers, const PeerLoad& peer, Duration tolerated_delay) {
   const auto exceeds_timeout = [&](auto get_delay_s) {
     const std::optional<double> typical_s = compute_alternative_median(peers, peer, get_delay_s);
-    return typical_s && std::invoke(get_delay_s, peer) >
-                            to_seconds(kLoadControl.min_hop_timeout) +
-                                kLoadControl.outlier_ratio * (*typical_s + to_seconds(scheduling_delay));
+    return typical_s && std::invoke(get_delay_s, peer) > to_seconds(kLoadControl.min_hop_timeout + tolerated_delay) +
+                                                             kLoadControl.outlier_ratio * *typical_s;
   };
   // Replay adds no standing delay, and a move would wait behind it.
   if (const float capacity = peer.report.run_queue.capacity;
@@ -356,8 +355,7 @@ OverloadNotice compute_excess(PeerLoads peers, const PeerLoad& peer) {
   }
   return {.excess_fraction = static_cast<float>(1 - share / demand),
           .max_stream_fraction = static_cast<float>(max_stream_rate / demand),
-          .is_urgent = (is_overloaded(peer) || peer.weight == 0) &&
-                       compute_alternative_median(peers, peer, is_overloaded).value_or(0) == 0};
+          .is_urgent = is_overloaded(peer) && compute_alternative_median(peers, peer, is_overloaded).value_or(0) == 0};
 }
 
 StageSummary summarize_pipeline(PeerLoads peers, size_t node_count, bool has_lost_node) {

@@ -73,8 +73,8 @@ double convert_to_input_rate(PeerLoads peers, double ingress_rate);
 void convert_unmeasured_demand(PeerLoads peers, LoadReport& report);
 
 /// Returns whether `peer` is dead or so slow that its streams should leave without waiting for a checkpoint.
-/// `scheduling_delay` is how late the producer's own timers have recently been.
-bool should_eject(PeerLoads peers, const PeerLoad& peer, Duration scheduling_delay);
+/// `tolerated_delay` extends the timeout on machines that are known to pause.
+bool should_eject(PeerLoads peers, const PeerLoad& peer, Duration tolerated_delay);
 
 /// Returns a notice with the excess of `peer`, or a default notice if no move from it would repay its cost.
 OverloadNotice compute_excess(PeerLoads peers, const PeerLoad& peer);

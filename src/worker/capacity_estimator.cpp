@@ -92,7 +92,10 @@ void CapacityEstimator::end_interval(TimePoint now, Sample sample, LoadReport& r
   const double standing_delay_s = static_cast<double>(sample.standing_bytes) * to_seconds(backlogged_time) /
                                   (sample.input_bytes > 0 ? static_cast<double>(sample.input_bytes)
                                                           : signal.capacity * to_seconds(kLoadControl.interval) + 1);
-  report.run_queue = {.standing_delay_s = static_cast<float>(standing_delay_s),
+  // The rate of one interval with a few small chunks can predict minutes. No byte has waited longer than the queue has
+  // existed, so a remedy needs a delay that has really occurred.
+  const double max_delay_s = to_seconds(sample.saturation_time);
+  report.run_queue = {.standing_delay_s = static_cast<float>(std::min(standing_delay_s, max_delay_s)),
                       .served_rate = signal.served_rate,
                       .capacity = compute_capacity_};
   input_delay_s_ =

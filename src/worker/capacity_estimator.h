@@ -15,6 +15,8 @@ class CapacityEstimator {
     uint64_t input_bytes = 0;
     /// What the ports have carried in their busier direction, filler included. Larger output counts as its input.
     uint64_t port_bytes = 0;
+    /// For how long some live route has been ready without interruption.
+    Duration saturation_time{};
     /// The time for which a route was ready to run.
     Duration backlogged_time{};
     /// The input of the ready live routes, if some were ready throughout the interval; otherwise 0.

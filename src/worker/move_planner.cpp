@@ -6,7 +6,23 @@
 namespace eagerpipe {
 namespace {
 
-/// Returns the index after the last stream that is far above the mean, or 0 if the later ones cannot remove `excess`.
+/// A move has a fixed cost, so a stream uses at least this fraction of the budget for planned moves, or for urgent
+/// ones.
+constexpr double kMinPlannedCost = 1.0 / 200;
+constexpr double kMinUrgentCost = 1.0 / 1000;
+/// The times in which the two budgets refill.
+constexpr Duration kPlannedRefillTime = 30s;
+constexpr Duration kUrgentRefillTime = 8s;
+/// Planned moves start once the accumulated excess equals the shard's demand for this long, and urgent ones when the
+/// reports and notices show the previous moves.
+constexpr Duration kPlannedMoveCost = 120ms;
+constexpr Duration kUrgentMoveDelay = 2 * kLoadControl.interval;
+/// The rest of an excess is within the error of the rates, and only the lightest streams would fit it.
+constexpr double kMinExcess = 0.01;
+/// This many light streams cost about as much as the pause of a heavy one.
+constexpr size_t kLightMovesPerHeavyMove = 32;
+
+/// Returns the index after the last stream that is far above the mean, or 0 if a few later ones cannot remove `excess`.
 /// Such a stream always has a chunk in flight, which a move delays, whereas a light one moves between two chunks.
 size_t skip_heavy_streams(std::span<const double> fractions, double excess) {
   const double max_fraction =
@@ -16,7 +32,7 @@ size_t skip_heavy_streams(std::span<const double> fractions, double excess) {
   while (index > 0 && fractions[index - 1] <= max_fraction) {
     --index;
   }
-  const std::span light = fractions.subspan(index, std::min(fractions.size() - index, kLoadControl.max_stream_moves));
+  const std::span light = fractions.subspan(index, std::min(fractions.size() - index, kLightMovesPerHeavyMove));
   return std::reduce(light.begin(), light.end()) >= excess ? index : 0;
 }
 
@@ -37,28 +53,30 @@ OverloadNotice combine_notices(std::span<const OverloadNotice> notices, size_t p
 }
 
 bool StreamMovePlanner::end_interval(const OverloadNotice& notice) {
-  budget_ = std::min(1.0, budget_ + to_seconds(kLoadControl.interval) / to_seconds(kLoadControl.estimate_lifetime));
-  urgent_budget_ =
-      std::min(1.0, urgent_budget_ + to_seconds(kLoadControl.interval) / to_seconds(kLoadControl.smoothing_time));
+  const double interval_s = to_seconds(kLoadControl.interval);
+  budget_ = std::min(1.0, budget_ + interval_s / to_seconds(kPlannedRefillTime));
+  urgent_budget_ = std::min(1.0, urgent_budget_ + interval_s / to_seconds(kUrgentRefillTime));
   notice_ = notice;
   excess_time_ = notice.excess_fraction > 0 ? excess_time_ + kLoadControl.interval : 0s;
-  // The reports and notices take two intervals to show the previous moves.
-  if (excess_time_ <= (notice.is_urgent ? 2 * kLoadControl.interval : kLoadControl.move_delay)) {
-    return false;
+  excess_s_ = notice.excess_fraction > 0 ? excess_s_ + notice.excess_fraction * interval_s : 0;
+  const bool is_due = notice.is_urgent
+                          ? excess_time_ > kUrgentMoveDelay && (urgent_budget_ > 0 || must_empty_shard())
+                          : excess_time_ > kLoadControl.move_delay && excess_s_ >= to_seconds(kPlannedMoveCost) &&
+                                budget_ >= std::min(notice.excess_fraction, 0.5F);
+  if (is_due) {
+    excess_time_ = {};
+    excess_s_ = 0;
   }
-  excess_time_ = {};
-  return notice.is_urgent ? urgent_budget_ > 0 || notice.excess_fraction >= 1 : budget_ >= notice.excess_fraction;
+  return is_due;
 }
 
 std::vector<size_t> StreamMovePlanner::select_streams(std::span<const double> fractions, double leaving_fraction) {
-  const double initial_excess = notice_.excess_fraction - leaving_fraction;
-  double excess = initial_excess;
-  // A move has a fixed cost, which a stream with a negligible part of the excess does not repay. An overloaded shard
-  // may have only such streams.
-  const bool must_shed = notice_.is_urgent || notice_.excess_fraction >= 1;
-  const double min_fraction = must_shed ? 0 : excess / static_cast<double>(2 * kLoadControl.max_stream_moves);
+  double excess = notice_.excess_fraction - leaving_fraction;
+  double& budget = notice_.is_urgent ? urgent_budget_ : budget_;
+  // A stream with a negligible part of the excess does not repay its move. An overloaded shard may have only such ones.
+  const double min_fraction = notice_.is_urgent ? 0 : excess / static_cast<double>(2 * kLoadControl.max_stream_moves);
   std::vector<size_t> indexes;
-  for (size_t index = notice_.excess_fraction < 1 ? skip_heavy_streams(fractions, excess) : 0;
+  for (size_t index = must_empty_shard() ? 0 : skip_heavy_streams(fractions, excess);
        index < fractions.size() && indexes.size() < kLoadControl.max_stream_moves; ++index) {
     const double fraction = fractions[index];
     // A heavy stream may exceed the excess, because its new shard can shed light streams in turn. The first one does so
@@ -67,15 +85,14 @@ std::vector<size_t> StreamMovePlanner::select_streams(std::span<const double> fr
     const bool fits = fraction > kLoadControl.heavy_stream_fraction
                           ? fraction <= notice_.max_stream_fraction && fraction <= (may_overshoot ? 2 : 1) * excess
                           : fraction <= excess;
-    if (notice_.excess_fraction >= 1 || (fits && fraction >= min_fraction)) {
+    if (must_empty_shard()) {
+      indexes.push_back(index);
+    } else if (budget > 0 &&
+               (notice_.excess_fraction >= 1 || (fits && fraction >= min_fraction && excess > kMinExcess))) {
       indexes.push_back(index);
       excess -= fraction;
+      budget -= std::max(fraction, notice_.is_urgent ? kMinUrgentCost : kMinPlannedCost);
     }
-  }
-  if (!notice_.is_urgent) {
-    budget_ = std::max(0.0, budget_ - (initial_excess - excess));
-  } else if (notice_.excess_fraction < 1) {
-    urgent_budget_ -= initial_excess - excess;
   }
   return indexes;
 }

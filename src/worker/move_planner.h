@@ -24,12 +24,15 @@ class StreamMovePlanner {
   std::vector<size_t> select_streams(std::span<const double> fractions, double leaving_fraction);
 
  private:
+  bool must_empty_shard() const { return notice_.excess_fraction >= 1 && notice_.is_urgent; }
+
   OverloadNotice notice_;
+  /// The length of the present excess, and its integral over time.
   Duration excess_time_{};
-  /// The fraction of the shard's demand that may move without urgency. It refills in LoadControl::estimate_lifetime.
+  double excess_s_ = 0;
+  /// The fractions of the shard's demand that may move without urgency, and with it. Each move loads its target, so
+  /// without a limit shards would pass a delay to each other indefinitely. Emptying the shard uses neither.
   double budget_ = 1;
-  /// The same for urgent moves, except those that empty the shard. It refills in LoadControl::smoothing_time. Each move
-  /// loads its target, so without a limit shards would pass a delay to each other indefinitely.
   double urgent_budget_ = 1;
 };
 

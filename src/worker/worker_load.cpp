@@ -99,12 +99,15 @@ uint64_t Worker::take_port_bytes() {
 
 void Worker::measure_capacity() {
   const uint64_t input_bytes = scheduler_.get_input_bytes();
-  CapacityEstimator::Sample sample{.input_bytes = input_bytes - std::exchange(measured_input_bytes_, input_bytes),
-                                   .port_bytes = take_port_bytes(),
+  const uint64_t new_bytes = input_bytes - std::exchange(measured_input_bytes_, input_bytes);
+  // Input from the shard's own host passes no port, but a port capacity is compared with the whole demand.
+  CapacityEstimator::Sample sample{.input_bytes = new_bytes,
+                                   .port_bytes = std::max(take_port_bytes(), new_bytes),
+                                   .saturation_time = scheduler_.get_live_saturation_time(),
                                    .backlogged_time = scheduler_.take_backlogged_time(),
                                    .notices = notices_,
                                    .producer_count = producer_links_.get_link_count()};
-  if (scheduler_.get_live_saturation_time() >= kLoadControl.interval) {
+  if (sample.saturation_time >= kLoadControl.interval) {
     for (const auto& [id, route] : routes_) {
       sample.standing_bytes += route->get_ready_live_bytes();
     }

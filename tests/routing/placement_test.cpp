@@ -102,7 +102,7 @@ TEST_F(StagePlacementTest, EjectionTimeoutAdaptsToThePeersAndToTheProducersTimer
   make_link_slow(loads_[0]);
   loads_[0].link.standing_delay_s = 0.6;
   EXPECT_TRUE(should_eject(peers_, loads_[0], 0s));
-  EXPECT_FALSE(should_eject(peers_, loads_[0], 100ms));
+  EXPECT_FALSE(should_eject(peers_, loads_[0], 300ms));
   loads_[1].link.standing_delay_s = loads_[2].link.standing_delay_s = 0.1;
   EXPECT_FALSE(should_eject(peers_, loads_[0], 0s));
 }

@@ -126,10 +126,15 @@ TEST_F(CapacityEstimatorTest, PauseOfTheProcessKeepsTheComputeCapacity) {
 TEST_F(CapacityEstimatorTest, QueueAfterAShortPauseDrainsAtTheUsualRate) {
   run_for(1s, {.input_bytes = 100, .backlogged_time = 50ms});
   now_ += 200ms;
-  run_for(100ms, {.input_bytes = 10, .backlogged_time = 300ms, .standing_bytes = 200});
+  run_for(100ms, {.input_bytes = 10, .saturation_time = 300ms, .backlogged_time = 300ms, .standing_bytes = 200});
   EXPECT_FLOAT_EQ(report_.run_queue.capacity, 2000);
   EXPECT_FLOAT_EQ(report_.run_queue.standing_delay_s, 0.1);
-  run_for(100ms, {.input_bytes = 10, .backlogged_time = 100ms, .standing_bytes = 200});
+}
+
+TEST_F(CapacityEstimatorTest, StandingDelayIsAtMostTheAgeOfTheQueue) {
+  run_for(1s, {.input_bytes = 10, .saturation_time = 400ms, .backlogged_time = 100ms, .standing_bytes = 200});
+  EXPECT_FLOAT_EQ(report_.run_queue.standing_delay_s, 0.4);
+  run_for(100ms, {.input_bytes = 10, .saturation_time = 5s, .backlogged_time = 100ms, .standing_bytes = 200});
   EXPECT_FLOAT_EQ(report_.run_queue.standing_delay_s, 2);
 }
 
