@@ -54,6 +54,12 @@ void EntryChannel::send_entry(const std::shared_ptr<Session>& session, EntryPoin
   context_.on_progress();
 }
 
+void EntryChannel::send_descriptor(const std::shared_ptr<Session>& session, EntryPointer entry) {
+  transfers_.push_back({session, std::move(entry), 0, false});
+  ++session->queued_count;
+  context_.on_progress();
+}
+
 void EntryChannel::send_whole_entry(const std::shared_ptr<Session>& session, const EntryPointer& entry,
                                     const Slice& payload, bool may_use_reserve) {
   const WholeEntry message{session->id, static_cast<uint32_t>(sizeof entry->fields + entry->tail.size()),

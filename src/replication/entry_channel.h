@@ -34,6 +34,10 @@ struct Session {
   /// Null until the follower has the whole uncommitted tail.
   std::optional<EntryIndex> acknowledged_index;
   bool is_complete = false;
+  /// Of a standby: the last entry whose payload it was sent because the backup was late, and the last that it has
+  /// synced. It was sent all earlier ones too that were uncommitted then.
+  EntryIndex hedged_index = 0;
+  std::optional<EntryIndex> synced_hedge_index;
   /// Transfers on the live channel. Later entries queue behind them, to keep the index order.
   size_t queued_count = 0;
   bool is_commit_queued = false;
@@ -41,7 +45,8 @@ struct Session {
   /// and then a standby's next batch. The follower needs the releases of those that are released meanwhile, too.
   std::deque<EntryPointer> unsent_entries;
   bool is_batch_queued = false;
-  /// The last index in PrimaryUpdate::redundant_payloads. A standby has no payload above the manifest's last index.
+  /// The last index in PrimaryUpdate::redundant_payloads. A standby has no payload above the manifest's last index and
+  /// `hedged_index`.
   EntryIndex redundant_index = 0;
 };
 
@@ -88,6 +93,8 @@ class EntryChannel final : private SenderHandler {
   void abandon_writer(WriterId writer) { sender_->send(AbandonWriter{writer}); }
   /// Sends `entry` after the session's earlier transfers. `writer` has sent its payload, or is 0 to read it from disk.
   void send_entry(const std::shared_ptr<Session>& session, EntryPointer entry, WriterId writer);
+  /// Like send_entry, without the payload.
+  void send_descriptor(const std::shared_ptr<Session>& session, EntryPointer entry);
   /// Like send_entry, for an entry whose payload is at hand.
   void send_whole_entry(const std::shared_ptr<Session>& session, const EntryPointer& entry, const Slice& payload,
                         bool may_use_reserve);

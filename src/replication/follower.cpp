@@ -12,6 +12,15 @@ namespace {
 /// Primaries that send nothing learn of a change of this fraction of the log at once, and of smaller ones by a timer.
 constexpr uint64_t kSpaceReportDivisor = 32;
 
+/// A hedge may repeat an entry whose descriptor has come, and that has been released since.
+bool lacks_entry_or_payload(const PartitionCopy& copy, EntryIndex index) {
+  if (index > copy.header.last_index) {
+    return true;
+  }
+  const EntryPointer entry = copy.find_entry(index);
+  return entry && entry->is_absent;
+}
+
 }  // namespace
 
 Follower::Follower(const ShardContext& context, LogStore& store, StepQueue& steps, Restorer& restorer,
@@ -197,9 +206,16 @@ void Follower::on_entry(PrimaryLink& link, const ReceivedEntry& received) {
   if (received.payload == ReceivedEntry::Payload::kRefused) {
     return reject_session(fields.partition, fields.index);
   }
-  store_entry(*state, fields, received);
+  const bool may_be_hedge = state->scope == PayloadScope::kNone && state->awaited_tail_index == 0 &&
+                            fields.index > state->manifest_committed_index;
+  if (!may_be_hedge || lacks_entry_or_payload(store_.get_partition(fields.partition), fields.index)) {
+    store_entry(*state, fields, received);
+  }
   if (fields.index <= state->manifest_committed_index) {
     return;
+  }
+  if (may_be_hedge && received.payload == ReceivedEntry::Payload::kWritten) {
+    link.acknowledge_when_durable({{fields.partition, state->session, fields.index}, false, true});
   }
   if (fields.index == state->awaited_tail_index) {
     state->awaited_tail_index = 0;

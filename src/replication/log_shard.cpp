@@ -164,6 +164,7 @@ class MappedLogShard final : public LogShard {
             {"takeover_count", election_->get_takeover_count()},
             {"handover_count", election_->get_handover_count()},
             {"backup_exchange_count", primary_->get_exchange_count()},
+            {"hedged_bytes", primary_->get_hedged_bytes()},
             {"shard_delay_s", to_seconds(primary_->get_shard_delay())},
             {"substitution_count", primary_->get_substitution_count()},
             {"partition_count", copy_count},

@@ -84,7 +84,7 @@ struct IndexRange {
 /// The payloads that a follower gets in a session. It always gets every descriptor. It also gets the payloads of the
 /// uncommitted entries that it lacks at the start, because it may have acknowledged and then lost them.
 enum class PayloadScope : uint8_t {
-  /// A standby. It acknowledges only the manifest.
+  /// A standby. It acknowledges only the manifest, and the payloads that it gets as hedges.
   kNone,
   /// A standby that substitutes for a stalled backup: those of all entries that were not committed at the start.
   kUncommitted,
@@ -285,10 +285,12 @@ struct Acknowledgment {
   SessionIndex position;
   /// So are all earlier ones, with their payloads.
   bool is_complete = false;
+  /// From a standby: instead, the payloads that it was sent up to that index are durable.
+  bool is_hedge = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(position, is_complete);
+    archive(position, is_complete, is_hedge);
   }
 };
 

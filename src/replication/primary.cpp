@@ -17,7 +17,8 @@ Primary::Primary(const ShardContext& context, LogStore& store, StepQueue& steps,
       transfers_{store, context.pool, steps, [this] { resume_task_.schedule(); }},
       links_(context, transfers_, *this, routing.is_recovery_paced ? TrafficClass::kExcess : TrafficClass::kLive),
       partitions_((context.map.get().*table).size()),
-      moves_partitions_(routing.has_handovers && routing.node_policy != RoutingSettings::NodePolicy::kStaticHash) {}
+      moves_partitions_(routing.has_handovers && routing.node_policy != RoutingSettings::NodePolicy::kStaticHash),
+      has_hedging_(routing.has_hedging) {}
 
 void Primary::start_term(PartitionId partition, uint32_t term, ShardId silent_shard,
                          const std::optional<Handover>& handover) {
@@ -127,6 +128,7 @@ void Primary::run_tick(Duration write_delay) {
   }
   measure_followers();
   review_delays(write_delay);
+  decay_hedge_budget();
   resume_task_.schedule();
 }
 
@@ -171,7 +173,7 @@ void Primary::prefetch_commits(std::span<const Acknowledgment> acknowledgments) 
     prefetch_partition(acknowledgment.position.partition, depth);
   });
   absl::InlinedVector<std::pair<PartitionId, uint64_t>, kPrefetchGroupSize> keys;
-  for (const auto& [position, is_complete] : acknowledgments) {
+  for (const auto& [position, is_complete, is_hedge] : acknowledgments) {
     if (position.partition < partitions_.size() && is_acquired(position.partition)) {
       if (const std::optional<uint64_t> key = store_.get_partition(position.partition).prefetch_entry(position.index)) {
         keys.emplace_back(position.partition, *key);
@@ -186,6 +188,10 @@ void Primary::prefetch_commits(std::span<const Acknowledgment> acknowledgments) 
 void Primary::apply_acknowledgment(const Acknowledgment& acknowledgment) {
   const SessionIndex& position = acknowledgment.position;
   if (Replica* replica = find_replica(position.partition, position.session)) {
+    if (acknowledgment.is_hedge) {
+      replica->session->synced_hedge_index = position.index;
+      return advance_commit(position.partition);
+    }
     replica->session->acknowledged_index = position.index;
     replica->session->is_complete = acknowledgment.is_complete;
     replica->link->get_acknowledgment_meter().record_acknowledgments(context_.loop.get_time());
@@ -362,6 +368,9 @@ void Primary::advance_commit(PartitionId partition) {
     if (replica.is_awaited) {
       index = std::min(index, replica.session ? replica.session->acknowledged_index : std::nullopt);
     }
+  }
+  if (state.has_backup_and_standby() && state.replicas[1].session) {
+    index = std::max(index, std::min(state.durable_index, state.replicas[1].session->synced_hedge_index));
   }
   if (!index) {
     return;

@@ -65,6 +65,7 @@ class Primary final : private FollowerLinkHandler {
   uint64_t get_substitution_count() const { return substitution_count_; }
   /// How often a standby and a backup have exchanged their duties.
   uint64_t get_exchange_count() const { return exchange_count_; }
+  uint64_t get_hedged_bytes() const { return hedged_bytes_; }
   /// The delay that this shard's thread, ports and disk have recently added to its commits.
   Duration get_shard_delay() const { return shard_delay_; }
   /// Invalid unless the partition has one backup and one standby, and that backup has every payload.
@@ -156,6 +157,12 @@ class Primary final : private FollowerLinkHandler {
     EntryIndex index = 0;
   };
 
+  struct WatchedEntry {
+    TimePoint time;
+    PartitionId partition = 0;
+    EntryIndex index = 0;
+  };
+
   void on_update(const FollowerLink& link, const FollowerUpdate& update) override;
   void on_link_ready(FollowerLink& link) override;
   void on_manifest_listed(PartitionId partition) override { advance_commit(partition); }
@@ -183,6 +190,13 @@ class Primary final : private FollowerLinkHandler {
   /// Decides which followers are awaited, and starts the sessions that this needs.
   void choose_followers(PartitionId partition);
   void free_redundant_payloads(PartitionId partition);
+  Duration get_hedge_delay() const;
+  /// Hedges the new entry unless it commits in time.
+  void watch_entry(const Entry& entry);
+  void start_hedge_timer();
+  void review_watched_entries();
+  void hedge_entries(PartitionId partition, EntryIndex late_index);
+  void decay_hedge_budget();
   void review_delays(Duration write_delay);
   /// Runs one round for the partitions whose backup is on `backup_link`, or for all if that is null.
   void move_partitions(const FollowerLink* backup_link, absl::FunctionRef<bool(PartitionId)> try_move);
@@ -224,6 +238,15 @@ class Primary final : private FollowerLinkHandler {
   FadingDelay write_delay_;
   Duration shard_delay_{};
   Slowness slowness_;
+  /// What an entry takes on this shard's typical link.
+  Duration usual_commit_delay_{};
+  const bool has_hedging_;
+  /// In the order of their times.
+  std::deque<WatchedEntry> watched_entries_;
+  double hedge_budget_bytes_ = 0;
+  uint64_t hedged_bytes_ = 0;
+  TimePoint hedge_due_time_;
+  Timer hedge_timer_{context_.loop, [this] { review_watched_entries(); }};
   /// They outlast this shard's terms, because a partition may come back.
   std::map<PartitionId, MoveBackoff> move_backoffs_;
   /// The role gets on_log_writable as soon as the store is writable.

@@ -90,7 +90,8 @@ void Primary::free_redundant_payloads(PartitionId partition) {
         !replica.link->get_usage().exceeds_percent(50)) {
       continue;
     }
-    if (Session& session = *replica.session; session.redundant_index < std::min(index, session.manifest_last_index)) {
+    if (Session& session = *replica.session;
+        session.redundant_index < std::min(index, std::max(session.manifest_last_index, session.hedged_index))) {
       session.redundant_index = index;
       replica.link->send_redundant_payloads({partition, session.id, index});
     }

@@ -51,6 +51,8 @@ void Primary::review_delays(Duration write_delay) {
   shard_delay_ += (std::min(delay, kMaxDelaySample) - shard_delay_) / (kShardDelayAveragingTime / kTickInterval);
   slowness_.update(has_sample ? std::optional(delay) : std::nullopt, 0s);
   const Duration usual_delay = delay + (base_delays.empty() ? 0s : compute_lower_median(std::move(base_delays)));
+  usual_commit_delay_ +=
+      (std::min(usual_delay, kMaxDelaySample) - usual_commit_delay_) / (kShardDelayAveragingTime / kTickInterval);
   for (const auto& [id, link] : links_.get_links()) {
     link->get_slowness().update(link->get_delay().get_current(), usual_delay);
   }

@@ -183,7 +183,8 @@ void PrimaryLink::handle_disk_progress() {
     if (acknowledgments.empty()) {
       update_.sync_delay = loop_.get_time() - time;
     }
-    if (!acknowledgments.empty() && acknowledgments.back().position.session == acknowledgment.position.session) {
+    if (!acknowledgments.empty() && acknowledgments.back().position.session == acknowledgment.position.session &&
+        acknowledgments.back().is_hedge == acknowledgment.is_hedge) {
       acknowledgments.pop_back();
     }
     acknowledgments.push_back(acknowledgment);

@@ -159,6 +159,7 @@ EntryPointer Primary::store_entry(PartitionId partition, PayloadWriter& payload,
   payload.close_payload().set_header(partition, index, get_term(partition), header);
   EntryPointer entry = payload.finish();
   await_sync(partition);
+  watch_entry(*entry);
   return entry;
 }
 

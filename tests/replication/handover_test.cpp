@@ -117,6 +117,42 @@ TEST_F(HandoverTest, StreamThatCatchesUpStaysUnlessItsRateHasRisen) {
   EXPECT_GT(count_events("handover_count"), 0U);
 }
 
+TEST_F(HandoverTest, StandbyCommitsTheEntriesThatABriefPauseOfTheBackupDelays) {
+  run_load(5s);
+  for (int round = 0; round < 5; ++round) {
+    ASSERT_TRUE(cluster_.wait_until_committed());
+    cluster_.get_process(kBackup).process.pause();
+    for (int index = 0; index < 5; ++index) {
+      EXPECT_TRUE(commits_within(30ms));
+    }
+    cluster_.get_process(kBackup).process.resume();
+    run_load(1s);
+  }
+  EXPECT_EQ(count_events("substitution_count"), 0U);
+}
+
+TEST_F(HandoverTest, HedgedEntrySurvivesTheLossOfThePrimary) {
+  run_load(5s);
+  ASSERT_TRUE(cluster_.wait_until_committed());
+  simulation_.get_fabric().set_partitioned(LogCluster::get_host_name(kPrimary), LogCluster::get_host_name(kBackup),
+                                           true);
+  ASSERT_TRUE(commits_within(30ms));
+  cluster_.stop_node(kPrimary, true);
+  // The client of the new primary reads every committed entry.
+  EXPECT_TRUE(simulation_.run_until(
+      [this] {
+        return cluster_.get_client(kBackup).get_partitions().contains(0) && cluster_.get_client(kBackup).is_idle();
+      },
+      2s));
+}
+
+TEST_F(HandoverTest, HedgesTakeATenthOfTheBytesAtMost) {
+  set_write_latency(kBackup, 25ms);
+  run_load(3s);
+  EXPECT_GT(count_events("hedged_bytes"), 0U);
+  EXPECT_LT(count_events("hedged_bytes"), model_.committed_bytes / 9);
+}
+
 TEST_F(HandoverTest, ShortSlownessMovesNothing) {
   for (int round = 0; round < 10; ++round) {
     const NodeId node = round % 2 == 0 ? kPrimary : kBackup;
