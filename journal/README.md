@@ -42,6 +42,9 @@ identifier by which other notes cite it.
 - [Memory for unread results](cold-entries.md)
 - [Synchronizing copies of the log](log-replication.md)
 - [Three holders that elect their primary](three-holders.md)
+- [How clients find an elected primary](finding-primaries.md)
+- [Handovers, and the exchange of a slow backup](handovers.md)
+- [Hedged payloads](hedging.md)
 - [Keeping and merging copies](copy-safety.md)
 - [Letting streams finish in a full ingress log](ingress-log-space.md)
 - [Sharing the sink's space](sink-space.md)

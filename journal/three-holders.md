@@ -20,14 +20,13 @@ payload may be dropped only if the quorum proves that its entry never committed.
 - **Standbys are a list of their own in the map.** With symmetric holders, placement, repair and space accounting would all have had to
   learn which follower has which payload. With a preferred backup, they keep reasoning about two full copies.
 - **A change of the follower that gets payloads restarts its session.** The manifest already handles every difference between two
-  copies, so no second mechanism tracks runs of absent payloads. It costs one round trip, which is too slow for hedging single payloads.
+  copies, so no second mechanism tracks runs of absent payloads. It costs one round trip, which is too slow for [hedging](hedging.md) single payloads.
 - **A term lies within its epoch,** which rises by 1,024. Logs and stream epochs store one number, as before, and the data of earlier
   releases needs no migration. Each holder owns every eighth term, so no vote has to be stored.
 - **A new preferred primary is a new epoch.** A hint that changes within an epoch would have changed the terms' owners.
 - **Only a holder that has not restarted is a witness.** Its disk may be an old one. If too few witnesses remain, the election is
   blocked, and the controller compares the copies as in 0.3.0.
-- **The first holder reclaims its partition after 1 s,** because clients still find the primary only in the map. So without a controller,
-  a paused primary resumes, but the taps of a crashed one do not find its successor.
+- **The first holder reclaims its partition** if the map does not follow an election. [Clients find the winner](finding-primaries.md) meanwhile.
 
 ## Cost
 
@@ -70,7 +69,7 @@ three further runs. Three runs with two holders are too few to attribute that to
   sink then ended each finished stream with an error whose origin no reader knew. The stream's entry now has the origin of its next
   chunk, in 8 appended bytes. That also cured the second end after a deletion of the stream's results.
 - **A backup that makes progress may be awaited.** With ports of 1 Mb/s and a backlog of 4 MB, it then blocks commits for over 10 s.
-  This is open, too.
+  Its substitute now [becomes the backup](handovers.md) instead.
 
 ## Checks
 

@@ -13,7 +13,8 @@ namespace eagerpipe {
 /// `shard` leads the partition in `term`, or is about to. It supersedes the map's first holder within the term's epoch.
 /// A wrong hint only costs time, because a shard that does not lead serves nothing.
 struct PrimaryHint {
-  /// As a reply on the channel of a tap or a route, which then closes.
+  /// As a reply on the channel of a tap or a route, which then closes. A sink that is cut off from its followers names
+  /// itself instead, and keeps the route; the last stage then asks the other holders.
   static constexpr uint8_t kType = 30;
 
   PartitionId partition = 0;

@@ -13,6 +13,8 @@ namespace {
 /// A new sink primary makes every stream of the partition replay from its checkpoint, and a new ingress primary
 /// discards the stages' work on a backlog.
 constexpr int kReplayCostFactor = 3;
+/// A leading controller confirms the map at each heartbeat, which a starved machine delays.
+constexpr Duration kMaxConfirmationAge = 2s;
 constexpr Duration kShardDelayAveragingTime = 500ms;
 /// The mean would otherwise remember one long pause for seconds.
 constexpr Duration kMaxDelaySample = 1s;
@@ -165,12 +167,14 @@ void Primary::relieve_lag(PartitionId partition, PartitionLag lag, double stream
 bool Primary::try_hand_over(PartitionId partition, bool keeps_payloads) {
   const PartitionInfo& assignment = get_assignment(partition);
   const ShardId successor = find_complete_backup(partition);
-  // A second handover waits until the map shows the first, and none interrupts a repair.
-  if (!successor.is_valid() || assignment.get_primary() != context_.id || !assignment.retired_holders.empty()) {
+  const TimePoint now = context_.loop.get_time();
+  // The map must be able to follow, or this shard would reclaim the partition. A second handover waits until the map
+  // shows the first, and none interrupts a repair.
+  if (!successor.is_valid() || now - context_.map.get_confirmation_time() > kMaxConfirmationAge ||
+      assignment.get_primary() != context_.id || !assignment.retired_holders.empty()) {
     return false;
   }
   const Partition& state = partitions_[partition];
-  const TimePoint now = context_.loop.get_time();
   const ShardId backup = keeps_payloads || !may_become_backup(partition, state.replicas[1])
                              ? context_.id
                              : state.replicas[1].link->get_shard();

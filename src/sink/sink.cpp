@@ -336,6 +336,10 @@ void Sink::drop_isolated_partitions() {
   for (const auto& partition : partitions_) {
     if (partition != nullptr && log_.is_follower_stalled(partition->get_id(), kIsolationTimeout)) {
       isolated_ids.push_back(partition->get_id());
+      routes_by_partition_[partition->get_id()].drain([this](SinkRoute& route) {
+        add_to_partition(route);
+        route.send_primary_hint();
+      });
     }
   }
   if (!isolated_ids.empty()) {

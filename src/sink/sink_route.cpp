@@ -232,11 +232,14 @@ bool SinkRoute::retry_attach(const std::string& reason, RouteReset::Cause cause)
   return false;
 }
 
-void SinkRoute::redirect() {
-  // The last stage chooses the sink, and resets the route in turn.
+void SinkRoute::send_primary_hint() {
   if (stage_count_ > 0) {
     input_->reply(sink_.get_log().get_primary_hint(partition_id_));
   }
+}
+
+void SinkRoute::redirect() {
+  send_primary_hint();
   reset_route("the sink partition has moved");
 }
 

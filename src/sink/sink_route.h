@@ -32,6 +32,8 @@ class SinkRoute final : public WaitListHook<>, public WaitListHook<ResultPartiti
   void handle_commit();
   /// Destroys this route, because this shard does not lead its partition.
   void redirect();
+  /// Tells the last stage, which chooses the sink, who leads the partition as far as this shard knows.
+  void send_primary_hint();
   void prefetch_for_commit() const { prefetch_channel(feedback_.get()); }
 
  private:

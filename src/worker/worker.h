@@ -30,6 +30,9 @@ class Worker final : public Role {
   uint32_t get_loaded_version() const { return loaded_version_; }
 
   std::optional<NodeSelector::Choice> choose_next_hop(const RouteOpen& route);
+  void search_successors(const RouteOpen& route, ShardId primary) {
+    (route.lanes.is_lane() ? ingress_primaries_ : sink_primaries_).search_successors(primary);
+  }
   void follow_redirect(const RouteOpen& route, const PrimaryHint& hint) {
     (route.lanes.is_lane() ? ingress_primaries_ : sink_primaries_).follow_redirect(hint);
   }

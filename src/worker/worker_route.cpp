@@ -284,7 +284,11 @@ void WorkerRoute::on_writable() {
 
 void WorkerRoute::on_reply(MessageType type, ByteView body) {
   if (type == PrimaryHint::kType) {
-    worker_.follow_redirect(open_, decode<PrimaryHint>(body));
+    const auto hint = decode<PrimaryHint>(body);
+    if (hint.shard == next_hop_) {
+      return worker_.search_successors(open_, next_hop_);
+    }
+    worker_.follow_redirect(open_, hint);
     return reset_route({.message = "the sink partition has moved"});
   }
   if (type == MoveRequest::kType) {

@@ -1,4 +1,4 @@
-// Three holders of which one becomes slow, under a steady load and without a controller, unless a test runs it.
+// Three holders of which one becomes slow, under a steady load. The map changes only if a test runs the controller.
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
@@ -49,6 +49,7 @@ class HandoverTest : public testing::Test {
     for (const TimePoint end_time = simulation_.get_time() + duration; simulation_.get_time() < end_time;) {
       if (const NodeId primary = find_primary(); primary != kNoNode) {
         cluster_.get_client(primary).write_entry(0, {0, entry_bytes_, EntryPlan::Releases::kEarlierEntries});
+        cluster_.get_process(primary).map.set_confirmation_time(simulation_.get_time());
         if (is_lagging_) {
           cluster_.get_process(primary).log->report_lag(0, PartitionLag::kInput, INFINITY);
         }

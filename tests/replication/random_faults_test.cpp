@@ -130,6 +130,7 @@ class FaultSchedule {
     for (const auto& [partition, lag] : lags_) {
       for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
         if (cluster_.is_running(node) && cluster_.get_client(node).get_partitions().contains(partition)) {
+          cluster_.get_process(node).map.set_confirmation_time(simulation_.get_time());
           cluster_.get_process(node).log->report_lag(partition, lag, INFINITY);
         }
       }

@@ -1,8 +1,6 @@
 // Failures of a primary while no controller can change the map.
 #include <tuple>
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/sim/scripted_cluster.h"
 
 namespace eagerpipe::sim {
@@ -10,36 +8,28 @@ namespace {
 
 enum class Fault : uint8_t { kCrash, kSilence, kCutOffFromFollowers };
 
-class FailoverWithoutEtcdTest : public ScriptedClusterTest {
- protected:
-  /// Starts a stream, stops etcd, and lets the primary of `role` fail.
-  void fail_primary(std::string_view role, Fault fault) {
-    add_stream(600, 1000, 20ms);
-    start_cluster();
-    cluster_->start_load();
-    simulation_.run_for(2s);
-    cluster_->get_store().set_available(false);
-    SimulatedNode& primary = get_holder(role, 0);
-    if (fault == Fault::kCrash) {
-      primary.stop(false);
-    } else if (fault == Fault::kSilence) {
-      primary.set_paused(true);
-    } else {
-      for (SimulatedNode& node : cluster_->get_nodes()) {
-        if (&node != &primary && node.get_role() == role) {
-          simulation_.get_fabric().set_partitioned(primary.get_name(), node.get_name(), true);
-        }
-      }
-    }
-  }
-};
-
-class ElectedPrimaryTest : public FailoverWithoutEtcdTest,
+class ElectedPrimaryTest : public ScriptedClusterTest,
                            public testing::WithParamInterface<std::tuple<std::string_view, Fault, Duration>> {};
 
 TEST_P(ElectedPrimaryTest, StreamContinuesWithoutEtcd) {
   const auto& [role, fault, max_stall] = GetParam();
-  fail_primary(role, fault);
+  add_stream(600, 1000, 20ms);
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(2s);
+  cluster_->get_store().set_available(false);
+  SimulatedNode& primary = get_holder(role, 0);
+  if (fault == Fault::kCrash) {
+    primary.stop(false);
+  } else if (fault == Fault::kSilence) {
+    primary.set_paused(true);
+  } else {
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      if (&node != &primary && node.get_role() == role) {
+        simulation_.get_fabric().set_partitioned(primary.get_name(), node.get_name(), true);
+      }
+    }
+  }
   EXPECT_TRUE(wait_for_all_results());
   EXPECT_LT(history_->get_max_stall() / 1ms, max_stall / 1ms);
 }
@@ -49,14 +39,8 @@ INSTANTIATE_TEST_SUITE_P(Faults, ElectedPrimaryTest,
                                          std::tuple(kSinkRole, Fault::kCrash, 500ms),
                                          std::tuple(kIngressRole, Fault::kSilence, 1500ms),
                                          std::tuple(kSinkRole, Fault::kSilence, 1500ms),
-                                         std::tuple(kIngressRole, Fault::kCutOffFromFollowers, 5s)));
-
-TEST_F(FailoverWithoutEtcdTest, KnownIssueSinkPrimaryWithoutFollowersIsReplaced) {
-  fail_primary(kSinkRole, Fault::kCutOffFromFollowers);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_all_results(20s)), "lacks result");
-  cluster_->get_store().set_available(true);
-  EXPECT_TRUE(wait_for_all_results());
-}
+                                         std::tuple(kIngressRole, Fault::kCutOffFromFollowers, 5s),
+                                         std::tuple(kSinkRole, Fault::kCutOffFromFollowers, 10s)));
 
 }  // namespace
 }  // namespace eagerpipe::sim

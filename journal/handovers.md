@@ -1,0 +1,45 @@
+# Handovers, and the exchange of a slow backup
+
+On 200 virtual machines, 5 to 10% of the machines lost over a core at any time, and some paths from a tap carried only 100 to 350 Mb/s. Elephants
+stayed behind those for 5 to 30 s, while the controller made 150 to 400 partition moves per second. In a bare program, moving primaries
+among three holders cut the p99 of small streams from 2,596 ms to 64 ms. [The manual](../docs/replication.md#handovers) has the rules.
+
+## Decisions
+
+- **A primary hands over only to a complete backup.** A standby would fetch every payload while the partition is stopped. To reach the standby, the
+  primary first makes it the backup, and the streams continue meanwhile.
+- **An exchange needs no new safety argument.** An election already takes each payload from whichever voter has it, so it is a substitution that does not end.
+- **The map follows every 2 s, with both holders complete.** Without that, the controller's accounts of space and load would be wrong for good, and clients of 0.3.0
+  would not find the primary. Adopting each change at once, with a verification, took two map versions for each.
+- **No checkpoint precedes a handover.** An elephant's checkpoint is a hundredth of its input, so it has one every chunk or two anyway.
+- **A shard measures itself by the median of its links.** Its thread, ports and disk all show there, and one slow follower does not.
+
+## Against their absence
+
+Single simulated runs, before the controller's own remedies were deleted. Cells are the p99 in ms of small streams; elephants.
+
+| Scenario | With | Without |
+| --- | --- | --- |
+| `rated_20_machines`, a fifth of the bytes | 46; 88 | 49; 1,112 |
+| `stragglers`, seconds 18 to 35, before the weighting below | 60; 66 | 80; 1,680 |
+| Slow CPUs and disks for 1 to 5 s, a tenth of the time, for 60 s | 148; 399 | 148; 405 |
+| The same for 150 s, before the weighting | 194; 660, with 6,960 moves | 176; 577, with 1,486 |
+
+## Wrong guesses
+
+- **Any delay over 30 ms that lasts a second is worth a move.** Disks that were 40 ms slow for about 3 s then moved 5,500 partitions, each as the episode ended. A tick now
+  counts in proportion to its delay, up to 200 ms.
+- **A mean over 300 ms shows lasting slowness.** After one pause of 0.4 s it stays above 30 ms for over a second. Evidence now accumulates from the samples of single ticks.
+- **A stream whose chunks arrive without a pause lags.** So does every file, and each of twenty streams that share one link; the handovers stalled those for over 10 s.
+  Only a live stream with most of its partition's bytes counts.
+- **A partition with late results should stay.** On a starved host, reassembly is starved too, so the slowest primaries never handed over. It only waits three times as long.
+- **A handover needs no controller.** Without one, the slow first holder reclaimed its partition after 5 s, and took 4.4 s to fetch the payloads. Without that reclaim,
+  clients of 0.3.0 would stall. So no handover starts while no controller leads.
+
+## Bugs that the new random schedules found
+
+Both were older than handovers, and needed a power loss and a damaged disk. Four of 3,000 schedules showed them, and none of 7,800 afterwards.
+
+- A follower knew of a commit that its new primary did not. It fetched the entries that this commit had released, and its copy had a gap meanwhile. A primary now first applies every commit that its
+  voters or the controller know.
+- A follower dropped an entry whose releases it had applied only in memory. The released entries reappeared at the next start, and one without its payload made a complete copy look incomplete.
