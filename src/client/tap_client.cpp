@@ -46,11 +46,15 @@ class TapClient::IngressLink final : public LinkHandler {
         client_(client),
         shard_(shard) {}
 
+  ~IngressLink() override { client_.map_follower_.forget_link(link.get()); }
+
+  void on_message(MessageType type, ByteView body) override { client_.map_follower_.handle_message(*link, type, body); }
   void on_peer_silent() override { client_.primaries_.search_successors(shard_); }
 
   void on_link_closed(const LinkError& link_error) override {
     error = link_error;
     retry_time = client_.loop_.get_time() + client_.settings_.initial_reconnect_delay;
+    client_.map_follower_.forget_link(link.get());
     link.reset();
   }
 
@@ -85,6 +89,7 @@ TapClient::TapClient(EventLoop& loop, BufferPool& pool, Transport& transport, Ma
       transport_(transport),
       map_(map),
       settings_(settings),
+      map_follower_(loop, map, [this] { return select_map_link(); }),
       primaries_(loop, transport, map, &ClusterMap::ingress_partitions, [this] { follow_map(); }),
       subscription_(map, [this] { follow_map(); }) {}
 
@@ -140,6 +145,20 @@ void TapClient::follow_map() {
   for (TapStream* stream : streams_) {
     stream->follow_map();
   }
+}
+
+Link* TapClient::select_map_link() const {
+  Link* link = nullptr;
+  for (const TapStream* stream : streams_) {
+    if (stream->state_ == TapStream::State::kDisconnected) {
+      return nullptr;
+    }
+    if (const auto entry = links_.find(stream->primary_);
+        stream->state_ == TapStream::State::kSending && entry != links_.end()) {
+      link = entry->second->link.get();
+    }
+  }
+  return link;
 }
 
 TapStream::TapStream(TapClient& client, std::string tenant, std::string name, TapStreamHandler& handler)
@@ -245,6 +264,7 @@ void TapStream::connect() {
     return;
   }
   partition_ = map.get_partition(request_.tenant, request_.name);
+  client_.map_follower_.add_partition(partition_);
   const PartitionInfo& partition = map.ingress_partitions[partition_];
   partition_epoch_ = partition.epoch;
   primary_ = client_.primaries_.get_primary(partition_);
@@ -252,6 +272,7 @@ void TapStream::connect() {
     refuse({StreamRefused::Cause::kDataLost, fmt::format("every copy of ingress partition {} is lost", partition_)});
   } else if (map.find_endpoint(primary_) == nullptr) {
     wait_reason_ = fmt::format("ingress partition {} has no primary", partition_);
+    client_.map_.request_update();
   } else if (const TapClient::IngressLink& ingress = client_.get_link(primary_); ingress.link == nullptr) {
     client_.primaries_.search_partition(partition_);
     retry_connection(ingress.error.message);
@@ -279,6 +300,7 @@ void TapStream::disconnect(Duration max_delay) {
 
 void TapStream::retry_connection(std::string reason) {
   wait_reason_ = std::move(reason);
+  client_.map_.request_update();
   disconnect(reconnect_delay_);
   reconnect_delay_ = std::min(2 * reconnect_delay_, client_.settings_.max_reconnect_delay);
 }

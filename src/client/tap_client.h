@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "client/tap_map_follower.h"
 #include "client/transfer_window.h"
 #include "protocol/tap_messages.h"
 #include "routing/primary_locator.h"
@@ -99,6 +100,7 @@ class TapClient {
   /// Over all links that the shard has had.
   uint64_t count_acknowledged_bytes(ShardId shard);
   void follow_map();
+  Link* select_map_link() const;
 
   EventLoop& loop_;
   BufferPool& pool_;
@@ -106,6 +108,7 @@ class TapClient {
   MapView& map_;
   TapSettings settings_;
   bool are_replies_dropped_ = false;
+  TapMapFollower map_follower_;
   std::map<ShardId, std::unique_ptr<IngressLink>> links_;
   std::map<ShardId, TransferWindow> windows_;
   /// The result of count_acknowledged_bytes, and that at the last take_transfer_progress.

@@ -112,7 +112,8 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
                       [this](std::unique_ptr<ChannelReceiver> channel, const PeerIdentity& peer) {
                         const uint64_t id = next_id_++;
                         sessions_[id] = std::make_unique<TapSession>(*this, id, std::move(channel), peer.tenant);
-                      }}),
+                      },
+                  .map_publisher = context_.map_publisher.get()}),
       feedback_links_(context.transport, Service::kFeedback,
                       {.on_channel =
                            [this](std::unique_ptr<ChannelReceiver> channel, const PeerIdentity& /*peer*/) {

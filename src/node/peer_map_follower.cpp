@@ -19,6 +19,8 @@ class PeerMapFollower::Source {
   /// A node that the local map lists as down may have the map that lists it as up, so it is not skipped.
   Endpoint select_endpoint() {
     view_.update(local_map_.get());
+    // A node always needs the newest map, so its search never slows down.
+    view_.request_update();
     const std::vector<NodeInfo>& nodes = view_.get().nodes;
     return nodes[std::exchange(next_node_index_, loop_.generate_random()) % nodes.size()].shards.front();
   }

@@ -69,8 +69,13 @@ void Shard::set_map(std::shared_ptr<const ClusterMap> map) {
 }
 
 void Shard::start_role(NodeId node) {
-  const ShardContext& context =
-      context_.emplace(ShardContext{get_loop(), pool_, transport_, map_, {node, index_}, incarnation_});
+  const ShardContext& context = context_.emplace(ShardContext{.loop = get_loop(),
+                                                              .pool = pool_,
+                                                              .transport = transport_,
+                                                              .map = map_,
+                                                              .id = {node, index_},
+                                                              .incarnation = incarnation_,
+                                                              .map_publisher = map_server_.get_publisher()});
   if (config_.role == kIngressRole) {
     log_->start(context, &ClusterMap::ingress_partitions, config_.routing);
     archive_server_.emplace(context, archive_.get());

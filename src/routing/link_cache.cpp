@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <optional>
 
+#include <fmt/core.h>
+
+
 #include "base/load_control.h"
 #include "routing/shard_link.h"
 
@@ -194,6 +197,10 @@ class AcceptedLinks::Entry final : public LinkHandler {
 
  private:
   void on_message(MessageType type, ByteView body) override {
+    if (MapPublisher* publisher = owner_.handlers_.map_publisher;
+        publisher != nullptr && type == FollowPartitions::kType) {
+      return follow_partitions(*publisher, decode<FollowPartitions>(body));
+    }
     if (!owner_.handlers_.on_message) {
       LinkHandler::on_message(type, body);
     }
@@ -206,9 +213,21 @@ class AcceptedLinks::Entry final : public LinkHandler {
 
   void on_link_closed(const LinkError& /*error*/) override { owner_.entries_.erase(uint64_t{id_}); }
 
+  void follow_partitions(MapPublisher& publisher, FollowPartitions request) {
+    if (request.partitions.size() > FollowPartitions::kMaxPartitionCount) {
+      throw FormatError(fmt::format("FollowPartitions has {} partitions; the limit is {}", request.partitions.size(),
+                                    FollowPartitions::kMaxPartitionCount));
+    }
+    if (!map_follower_) {
+      map_follower_.emplace(publisher, *link_, request.version);
+    }
+    map_follower_->follow_partitions(std::move(request.partitions));
+  }
+
   AcceptedLinks& owner_;
   uint64_t id_;
   std::unique_ptr<Link> link_;
+  std::optional<MapPublisher::Follower> map_follower_;
 };
 
 AcceptedLinks::AcceptedLinks(Transport& transport, Service service, Handlers handlers)

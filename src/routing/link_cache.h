@@ -54,6 +54,8 @@ class AcceptedLinks {
     ChannelHandler on_channel;
     std::function<void(Link&)> on_accepted;
     std::function<void(MessageType, ByteView)> on_message;
+    /// If set, it answers FollowPartitions, and there is no other control message.
+    MapPublisher* map_publisher = nullptr;
   };
 
   AcceptedLinks(Transport& transport, Service service, Handlers handlers);

@@ -16,6 +16,12 @@ constexpr Duration kConfirmationTimeout = 700ms;
 /// and each further source gets this time for its first message.
 constexpr Duration kFirstMessageTimeout = 2s;
 constexpr size_t kMaxShortWaitCount = 8;
+/// While nobody requests an update, that time doubles with each source, up to this often.
+constexpr size_t kMaxBackoffCount = 5;
+/// The link closes after a whole such period without a request.
+constexpr Duration kQuietPeriod = 2s;
+/// On a slower network the link stays, because a new one would add seconds to a failover.
+constexpr Duration kMaxSuspendedDelay = 500ms;
 /// The most that a slow network adds to both timeouts. A source that has failed must be replaced within P3's limit.
 constexpr Duration kMaxTimeoutExtension = 3s;
 /// Between overlapping attempts; the value that RFC 8305 recommends.
@@ -104,7 +110,11 @@ MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, Sourc
       view_(view),
       select_source_(std::move(select_source)),
       handle_error_(std::move(handle_error)),
-      reconnect_timer_(loop, [this] { check_source(); }) {
+      reconnect_timer_(loop, [this] { check_source(); }),
+      quiet_timer_(loop, [this] { try_suspend(); }),
+      request_subscription_(
+          view, [this] { handle_request(); }, MapView::Event::kRequest) {
+  quiet_timer_.start_periodic(kQuietPeriod);
   start_attempt();
 }
 
@@ -117,8 +127,38 @@ MapClient::~MapClient() = default;
 
 Duration MapClient::get_first_message_timeout() const {
   // Any source has a first map, so a late one is only slow.
-  return view_.get().version > 0 && unconfirmed_source_count_ <= kMaxShortWaitCount ? kConfirmationTimeout
-                                                                                    : kFirstMessageTimeout;
+  if (view_.get().version == 0) {
+    return kFirstMessageTimeout;
+  }
+  if (unconfirmed_source_count_ <= kMaxShortWaitCount) {
+    return kConfirmationTimeout;
+  }
+  return kFirstMessageTimeout * (1 << std::min(backoff_count_, kMaxBackoffCount));
+}
+
+void MapClient::handle_request() {
+  is_update_requested_ = true;
+  if (std::exchange(is_suspended_, false)) {
+    quiet_timer_.start_periodic(kQuietPeriod);
+    reconnect_timer_.start_after(0s);
+  } else if (std::exchange(backoff_count_, 0) > 0) {
+    reconnect_timer_.start_after(0s);
+  }
+}
+
+void MapClient::try_suspend() {
+  if (std::exchange(is_update_requested_, false) || view_.get().version == 0 || is_cluster_empty_ ||
+      transport_.get_answer_delay() > kMaxSuspendedDelay) {
+    return;
+  }
+  if (view_.notify_subscribers(MapView::Event::kQuiet) && !std::exchange(is_update_requested_, false)) {
+    is_suspended_ = true;
+    unconfirmed_source_count_ = backoff_count_ = 0;
+    attempts_.clear();
+    link_.reset();
+    reconnect_timer_.cancel();
+    quiet_timer_.cancel();
+  }
 }
 
 void MapClient::check_source() {
@@ -135,6 +175,7 @@ void MapClient::check_source() {
       reconnect_timer_.start_at(deadline);
       return;
     }
+    backoff_count_ += unconfirmed_source_count_ > kMaxShortWaitCount ? 1 : 0;
   }
   start_attempt();
 }
@@ -153,7 +194,8 @@ void MapClient::follow_source(std::unique_ptr<Link> link) {
   connect_time_ = loop_.get_time();
   attempts_.clear();
   assembler_ = {};
-  link_->send(FollowMap{view_.get().version});
+  source_map_ = view_.get_shared();
+  link_->send(FollowMap{source_map_->version});
   ++unconfirmed_source_count_;
   reconnect_timer_.start_after(get_first_message_timeout());
 }
@@ -165,12 +207,13 @@ void MapClient::on_message(MessageType type, ByteView body) {
   reconnect_timer_.start_after(kConfirmationTimeout);
   if (type == kMapUpdateType) {
     if (const auto update = assembler_.add_fragment(body)) {
-      view_.update(apply_map_update(view_.get(), *update));
+      source_map_ = apply_map_update(*source_map_, *update);
+      view_.update(source_map_);
     }
   } else if (type != kMapIsCurrentType) {
     LinkHandler::on_message(type, body);
   } else {
-    unconfirmed_source_count_ = 0;
+    unconfirmed_source_count_ = backoff_count_ = 0;
     if (!body.empty()) {
       view_.set_confirmation_time(loop_.get_time());
       check_lineage(decode<ConfirmedLineage>(body));

@@ -14,7 +14,7 @@ namespace eagerpipe {
 
 /// Keeps a client's MapView current through Service::kMap. Any shard of any node serves it, so no controller is needed
 /// (I12). When its source fails, it tries another, without end. Attempts overlap until one connects, so a silent node
-/// costs a fraction of the link timeout.
+/// costs a fraction of the link timeout. It keeps no link while another supplies the maps; see MapView::Event::kQuiet.
 class MapClient : private LinkHandler {
  public:
   /// Called after each failed attempt or lost link, while the client continues. It must not destroy the client.
@@ -44,6 +44,9 @@ class MapClient : private LinkHandler {
 
   Duration get_first_message_timeout() const;
   void check_lineage(const ConfirmedLineage& confirmed);
+  void handle_request();
+  /// Closes the link if another can supply the maps.
+  void try_suspend();
   void start_attempt();
   /// Starts an attempt unless the source is making progress.
   void check_source();
@@ -63,14 +66,22 @@ class MapClient : private LinkHandler {
   std::unique_ptr<Link> link_;
   TimePoint connect_time_;
   FragmentAssembler assembler_;
+  /// The base of the source's next delta.
+  std::shared_ptr<const ClusterMap> source_map_;
   size_t failure_count_ = 0;
   /// The sources that have connected since the last confirmation.
   size_t unconfirmed_source_count_ = 0;
+  /// The long waits for a source that have ended since the last confirmation or request.
+  size_t backoff_count_ = 0;
+  bool is_suspended_ = false;
+  bool is_update_requested_ = false;
   bool has_answered_ = false;
   bool is_cluster_empty_ = false;
   bool is_lineage_replaced_ = false;
   /// Starts the next attempt. That replaces the source, if it does not confirm in time that it follows a controller.
   Timer reconnect_timer_;
+  Timer quiet_timer_;
+  MapView::Subscription request_subscription_;
 };
 
 }  // namespace eagerpipe

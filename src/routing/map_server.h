@@ -1,11 +1,9 @@
 #pragma once
 
 #include <list>
-#include <map>
-#include <tuple>
+#include <memory>
 
-#include "routing/map_transfer.h"
-#include "routing/map_view.h"
+#include "routing/map_publisher.h"
 #include "transport/transport.h"
 
 namespace eagerpipe {
@@ -18,21 +16,13 @@ class MapServer {
 
   /// Tells the clients that this node follows a leading controller. Call it at each heartbeat while it does.
   void confirm_map();
+  const std::shared_ptr<MapPublisher>& get_publisher() const { return publisher_; }
 
  private:
   class Session;
 
-  /// The credential's kind, the tenant of a consumer credential, and is_administrator_reader.
-  using AudienceKey = std::tuple<CredentialKind, std::string, bool>;
-
-  std::shared_ptr<MapSender> get_sender(const PeerIdentity& peer);
-  void publish_map();
-
-  MapView& view_;
-  /// Peers that see the same map share a sender. One that no session uses lasts until the next map.
-  std::map<AudienceKey, std::shared_ptr<MapSender>> senders_;
+  std::shared_ptr<MapPublisher> publisher_;
   std::list<Session> sessions_;
-  MapView::Subscription subscription_;
 };
 
 }  // namespace eagerpipe

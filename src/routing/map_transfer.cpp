@@ -30,6 +30,12 @@ struct VectorDelta {
     }
   }
 
+  VectorDelta(const std::vector<uint32_t>& changed_indexes, const std::vector<T>& target) : size(target.size()) {
+    for (const uint32_t index : changed_indexes) {
+      changes.emplace_back(index, target.at(index));
+    }
+  }
+
   void apply_to(std::vector<T>& elements) {
     if (size > elements.size() + changes.size()) {
       throw FormatError(fmt::format("a cluster map update grows a list from {} to {} elements with {} changes",
@@ -194,27 +200,19 @@ std::shared_ptr<const ClusterMap> apply_delta(const ClusterMap& base, MapDelta d
   return map;
 }
 
-}  // namespace
+/// Has the fields that are no lists.
+MapDelta create_delta(uint64_t base_version, const ClusterMap& map) {
+  return {.cluster_id = map.cluster_id,
+          .base_version = base_version,
+          .version = map.version,
+          .has_lineage = true,
+          .lineage = map.lineage,
+          .ballot = map.ballot,
+          .has_data = map.has_data,
+          .clock_catch_up_time_us = map.clock_catch_up_time_us};
+}
 
-Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const PeerIdentity& audience,
-                        const Bytes& attachment) {
-  MapDelta fields{.cluster_id = map.cluster_id,
-                  .base_version = base.version,
-                  .version = map.version,
-                  .nodes = {base.nodes, map.nodes},
-                  .ingress_partitions = {base.ingress_partitions, map.ingress_partitions},
-                  .sink_partitions = {base.sink_partitions, map.sink_partitions},
-                  .consumers = {list_visible_consumers(base, audience), list_visible_consumers(map, audience)},
-                  .attachment = attachment,
-                  .has_lineage = true,
-                  .lineage = map.lineage,
-                  .ballot = map.ballot,
-                  .has_data = map.has_data,
-                  .clock_catch_up_time_us = map.clock_catch_up_time_us};
-  if (audience.kind == CredentialKind::kNode) {
-    fields.pipelines = {base.pipelines, map.pipelines};
-    fields.revoked_credential_ids = create_sorted_delta(base.revoked_credential_ids, map.revoked_credential_ids);
-  }
+Bytes encode_delta(const MapDelta& fields) {
   const Bytes delta = encode(fields);
   Bytes update = encode(kFormatVersion, static_cast<uint32_t>(delta.size()));
   const size_t header_bytes = update.size();
@@ -223,6 +221,34 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const Pee
   EAGERPIPE_CHECK(compress2(&update[header_bytes], &size, delta.data(), delta.size(), Z_BEST_SPEED) == Z_OK);
   update.resize(header_bytes + size);
   return update;
+}
+
+/// For an `audience` that is no node. It gets all of its consumers again.
+Bytes encode_map_changes(uint64_t base_version, const MapChanges& changes, const ClusterMap& map,
+                         const PeerIdentity& audience) {
+  MapDelta fields = create_delta(base_version, map);
+  fields.nodes = {changes.nodes, map.nodes};
+  fields.ingress_partitions = {changes.ingress_partitions, map.ingress_partitions};
+  fields.sink_partitions = {changes.sink_partitions, map.sink_partitions};
+  fields.consumers = {std::vector<ConsumerInfo>(), list_visible_consumers(map, audience)};
+  return encode_delta(fields);
+}
+
+}  // namespace
+
+Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const PeerIdentity& audience,
+                        const Bytes& attachment) {
+  MapDelta fields = create_delta(base.version, map);
+  fields.nodes = {base.nodes, map.nodes};
+  fields.ingress_partitions = {base.ingress_partitions, map.ingress_partitions};
+  fields.sink_partitions = {base.sink_partitions, map.sink_partitions};
+  fields.consumers = {list_visible_consumers(base, audience), list_visible_consumers(map, audience)};
+  fields.attachment = attachment;
+  if (audience.kind == CredentialKind::kNode) {
+    fields.pipelines = {base.pipelines, map.pipelines};
+    fields.revoked_credential_ids = create_sorted_delta(base.revoked_credential_ids, map.revoked_credential_ids);
+  }
+  return encode_delta(fields);
 }
 
 size_t get_map_content_size(ByteView update) {
@@ -244,21 +270,32 @@ std::shared_ptr<const ClusterMap> apply_newer_map_update(const ClusterMap& base,
 
 void MapSender::set_map(std::shared_ptr<const ClusterMap> map) {
   previous_map_ = std::exchange(map_, std::move(map));
-  delta_.reset();
-  snapshot_.reset();
+  updates_.clear();
 }
 
-void MapSender::send_update(Link& link, uint64_t& peer_version) {
-  if (peer_version >= map_->version) {
-    return;
+const Bytes& MapSender::get_update(uint64_t base_version, const MapChangeLog* change_log) {
+  if (const auto update = updates_.find(base_version); update != updates_.end()) {
+    return update->second;
   }
-  const bool is_delta = peer_version > 0 && peer_version == previous_map_->version;
-  std::optional<Bytes>& update = is_delta ? delta_ : snapshot_;
-  if (!update) {
-    update = is_delta ? encode_map_update(*previous_map_, *map_, audience_) : encode_map_update({}, *map_, audience_);
+  if (base_version == 0) {
+    return updates_[0] = encode_map_update({}, *map_, audience_);
   }
-  send_fragments(link, kMapUpdateType, *update);
-  peer_version = map_->version;
+  if (base_version == previous_map_->version) {
+    return updates_[base_version] = encode_map_update(*previous_map_, *map_, audience_);
+  }
+  // The log has no pipelines and revocations, which nodes need.
+  if (change_log != nullptr && audience_.kind != CredentialKind::kNode) {
+    if (const std::optional<MapChanges> changes = change_log->collect_changes(base_version)) {
+      return updates_[base_version] = encode_map_changes(base_version, *changes, *map_, audience_);
+    }
+  }
+  return get_update(0, nullptr);
+}
+
+void MapSender::send_update(Link& link, uint64_t& peer_version, const MapChangeLog* change_log) {
+  if (peer_version < map_->version) {
+    send_fragments(link, kMapUpdateType, get_update(std::exchange(peer_version, map_->version), change_log));
+  }
 }
 
 }  // namespace eagerpipe

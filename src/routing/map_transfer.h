@@ -1,10 +1,12 @@
 // Encodes cluster maps, and sends them over a link as a snapshot followed by deltas.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
 #include "routing/cluster_map.h"
+#include "routing/map_change_log.h"
 #include "transport/link.h"
 
 namespace eagerpipe {
@@ -39,7 +41,23 @@ struct FollowMap {
   }
 };
 
-/// Service::kMap and Service::kControl: an update, in fragments.
+/// Service::kTap, from the tap: the same for the maps that concern `partitions`. A later request on the link replaces
+/// the partitions, and its `version` is ignored.
+struct FollowPartitions {
+  static constexpr uint8_t kType = 1;
+  static constexpr size_t kMaxPartitionCount = 256;
+
+  uint64_t version = 0;
+  /// Empty for every version.
+  std::vector<PartitionId> partitions;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(version, partitions);
+  }
+};
+
+/// Service::kMap, Service::kTap and Service::kControl: an update, in fragments.
 inline constexpr MessageType kMapUpdateType = 2;
 
 /// Service::kMap, to the client, periodically while the node hears from a leading controller. It has a
@@ -56,21 +74,24 @@ struct ConfirmedLineage {
   }
 };
 
-/// Encodes each map at most twice, as a delta and as a snapshot, however many links follow it.
+/// Encodes each map once per base version, however many links follow it.
 class MapSender {
  public:
   explicit MapSender(PeerIdentity audience) : audience_(std::move(audience)) {}
 
   void set_map(std::shared_ptr<const ClusterMap> map);
-  /// Sends the map if it is newer than `peer_version`, and then advances that.
-  void send_update(Link& link, uint64_t& peer_version);
+  /// Sends the map if it is newer than `peer_version`, and then advances that. With the map's `change_log`, a client
+  /// that has skipped versions gets a delta too.
+  void send_update(Link& link, uint64_t& peer_version, const MapChangeLog* change_log = nullptr);
 
  private:
+  const Bytes& get_update(uint64_t base_version, const MapChangeLog* change_log);
+
   PeerIdentity audience_;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
   std::shared_ptr<const ClusterMap> previous_map_ = map_;
-  std::optional<Bytes> delta_;
-  std::optional<Bytes> snapshot_;
+  /// By base version; 0 is the snapshot.
+  std::map<uint64_t, Bytes> updates_;
 };
 
 }  // namespace eagerpipe

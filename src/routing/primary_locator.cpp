@@ -109,6 +109,7 @@ void PrimaryLocator::follow_redirect(const PrimaryHint& hint) {
 }
 
 void PrimaryLocator::search_partition(PartitionId partition) {
+  map_.request_update();
   if (TimePoint& time = partitions_[partition].next_search_time; time <= loop_.get_time()) {
     time = loop_.get_time() + kSearchInterval;
     unsent_searches_.insert(partition);

@@ -7,6 +7,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "routing/map_publisher.h"
 #include "routing/map_view.h"
 #include "routing/overload.h"
 #include "tracing/chunk_tracer.h"
@@ -29,6 +30,7 @@ struct ShardContext {
   std::shared_ptr<std::multiset<NodeId>> unreachable_nodes = std::make_shared<std::multiset<NodeId>>();
   /// The same for each link that is connected, but whose path has nearly stalled.
   std::shared_ptr<std::multiset<NodeId>> slow_nodes = std::make_shared<std::multiset<NodeId>>();
+  std::shared_ptr<MapPublisher> map_publisher = std::make_shared<MapPublisher>(map);
 };
 
 /// The pipeline versions that the streams of some ingress partitions can still need, now or after any failover.

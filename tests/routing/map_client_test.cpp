@@ -115,6 +115,21 @@ TEST_F(MapClientTest, ChangesItsSourceRarelyWhileNoNodeHasALeader) {
   EXPECT_LE(attempt_count - early_attempt_count, 10);
 }
 
+TEST_F(MapClientTest, SearchForALeaderSlowsDownUntilAnUpdateIsRequested) {
+  size_t attempt_count = 0;
+  const MapClient map_client(client.process, client.transport, map, [&](bool /*has_answered*/) {
+    return seeds[attempt_count++ % seeds.size()].process.get_endpoint(1);
+  });
+  simulation.run_for(100s);
+  attempt_count = 0;
+  simulation.run_for(200s);
+  EXPECT_LE(attempt_count, 4);
+  attempt_count = 0;
+  map.request_update();
+  simulation.run_for(2100ms);
+  EXPECT_GE(attempt_count, 1);
+}
+
 TEST_F(MapClientTest, ReceivesAMapWhoseTransferOutlastsEveryTimeout) {
   ClusterMap large_map{.version = 2};
   for (int index = 0; index < 5000; ++index) {
