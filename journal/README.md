@@ -55,6 +55,7 @@ identifier by which other notes cite it.
 ## Controller
 
 - [Failure detection and controller failover](controller-failover.md)
+- [The map for 30,000 taps](client-maps.md)
 - [The map's history after a restore of etcd](map-history.md)
 - [Partition placement and moves](partition-placement.md)
 - [Weights for ingress and sink](holder-control.md)

@@ -499,6 +499,7 @@ void TapStream::restart_reply_timeout() {
 }
 
 void TapStream::send_chunks() {
+  client_.map_follower_.check_link_delay();
   while (state_ == State::kSending) {
     const std::optional<ChunkHeader> header = unsent_bytes_ ? std::nullopt : start_chunk();
     if (!unsent_bytes_) {

@@ -3,11 +3,17 @@
 #include "routing/map_transfer.h"
 
 namespace eagerpipe {
+namespace {
+
+/// Well below the time in which the cluster replaces a slow primary.
+constexpr Duration kMaxLinkDelay = 200ms;
+
+}  // namespace
 
 TapMapFollower::TapMapFollower(EventLoop& loop, MapView& view, std::function<Link*()> select_link)
     : view_(view),
       select_link_(std::move(select_link)),
-      update_task_(loop, [this] { view_.update(map_); }),
+      update_task_(loop, [this] { update_view(); }),
       subscription_(
           view, [this] { start_following(); }, MapView::Event::kQuiet) {}
 
@@ -19,6 +25,12 @@ void TapMapFollower::add_partition(PartitionId partition) {
   if (partitions_.size() <= FollowPartitions::kMaxPartitionCount && partitions_.insert(partition).second &&
       link_ != nullptr) {
     send_request();
+  }
+}
+
+void TapMapFollower::check_link_delay() {
+  if (link_ != nullptr && link_->get_queue_delay() > kMaxLinkDelay) {
+    view_.request_update();
   }
 }
 
@@ -49,6 +61,14 @@ void TapMapFollower::handle_message(const Link& link, MessageType type, ByteView
   if (const auto update = assembler_.add_fragment(body)) {
     map_ = apply_map_update(*map_, *update);
     update_task_.schedule();
+  }
+}
+
+void TapMapFollower::update_view() {
+  view_.update(map_);
+  // Many taps of one process then share one copy of each version.
+  if (view_.get().version == map_->version && view_.get().lineage == map_->lineage) {
+    map_ = view_.get_shared();
   }
 }
 

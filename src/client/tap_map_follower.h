@@ -19,6 +19,8 @@ class TapMapFollower {
   ~TapMapFollower();
 
   void add_partition(PartitionId partition);
+  /// Call it regularly while the tap has input. Maps would wait in the queues of a slow link, like its data.
+  void check_link_delay();
   /// Handles a control message of `link`. Throws FormatError.
   void handle_message(const Link& link, MessageType type, ByteView body);
   /// Precedes the destruction of each link that `select_link` may have returned.
@@ -27,6 +29,7 @@ class TapMapFollower {
  private:
   void start_following();
   void send_request();
+  void update_view();
 
   MapView& view_;
   std::function<Link*()> select_link_;

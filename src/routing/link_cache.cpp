@@ -5,7 +5,6 @@
 
 #include <fmt/core.h>
 
-
 #include "base/load_control.h"
 #include "routing/shard_link.h"
 

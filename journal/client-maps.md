@@ -1,0 +1,38 @@
+# The map for 30,000 taps
+
+## Problem
+
+Every C++ tap had a second TLS connection for the map. It got five confirmations per second, which cost a sink 0.07 cores per 1,000 taps, and every version of the whole map.
+Nodes confirm only while they have a leader, so without one each of 400 taps changed its source 0.9 times per second. For 30,000 taps that extrapolates to 27,000 handshakes per second.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| A message "alive, without a leader" | A node that is cut off says the same, so the client must still search. It keeps the second connection and the confirmations. |
+| Fetch the map only after a failure, as the Python client does | The tap's map can be months old by then, and a snapshot of 50 kB per tap takes seconds on a shared slow link. |
+| A map that has only the tap's partitions | Every new stream and every change of source needs rules for a map that is current in parts. |
+| **Whole versions, on the ingress link, but only when one concerns the tap** | Chosen. The tap always has a consistent map, at most 32 versions old. `MapChangeLog` gives a delta from any of the last 128. |
+
+Confirmations exist to find a current source before a failure. A tap now looks for one at the first sign of a failure instead: a silent or slow link, a closed channel or a long refusal.
+The holders' elections need no map, so that search has time. A tap on a network with delays over 500 ms keeps its map link.
+
+## Results
+
+Real `send` processes with TLS on a local cluster of 21 nodes, with all controllers paused; one run each.
+
+| | New connections per second |
+| --- | --- |
+| Before, 400 taps | 360 |
+| After, 200 taps | 140 |
+| After, 1 tap | 148 |
+
+**Wrong guess: all of those connections were the taps'.** The rest are the nodes', which try each paused controller on four ports, and three peers. They do not grow with the taps. A node that
+backed off would miss the next leader's first 1.5 s and be declared down, so that was left.
+
+**Wrong guess: a silent link is the only sign that is needed.** With an ingress port at 5% of its rate, maps waited in that node's queues. Unaffected streams then fell below 80% of their
+throughput in 5 of 18 simulated seeds, against 1 of 18 with the map link. With a queue delay of 200 ms as a further sign, none did.
+
+**Not built: versions that share their unchanged partitions.** At 14 versions per second, the thread that copies, saves and reports maps took 4% of a core on an ingress node. Fewer versions save more.
