@@ -37,8 +37,8 @@ written, and `smb.id`, a counter that each further event here shifts.
 | 1 `fileinfo` | `link-vlan-mpls` | Frame 37 is an HTTP/0.9 request, whose response has no head | **Not built.** |
 
 Suricata discards packets whose IP length is 0 because of segmentation offload, such as frames 28 and 35 of `offload-tso-smb`. Those
-give further `krb5` events and the session setups here. The public captures have no SMB write of a file, compound request, RDP failure or
-form upload whose agreement was checked; tests cover them with messages built from the specifications.
+give further `krb5` events and the session setups here. SMB uploads and compound requests, form uploads and RDP's `connect_request` were not compared with
+Suricata. Tests cover them with built messages; SMB's rename and deletion and RDP's failure have no test.
 
 ## File hashes
 
@@ -53,7 +53,9 @@ busy AMD EPYC machine, alternating. Unchanged code varied by 20% between the run
 | `analyze`, CPU seconds, median (range) of five | 0.96 (0.90 to 0.99) | 0.99 (0.96 to 1.04) | 1.18 (1.14 to 1.23) |
 
 HTTP's files cost 19% in one process, and 11 times the bytes on the second hop, so they are a setting. SMB and SMTP were already
-forwarded whole, so their files are on. The generated mix has neither.
+forwarded whole, so their files are on. The generated mix has neither. On 328 MB of only SMB reads, `analyze` went from 0.35 s (0.33 to 0.45) to 0.57 s
+(0.56 to 0.60), and on as much of base64 attachments from 0.44 s (0.44 to 0.55) to 1.03 s (1.00 to 1.10). These files are hashed one at a time;
+the lanes of `reassembly`'s hasher were not tried here.
 
 | Option for HTTP | Result |
 | --- | --- |
@@ -81,4 +83,25 @@ values that depend on `file_protocols`.
 **FTP's multiline replies end an event at each segment.** One event for the whole reply is tidier, but 5 of Suricata's 27 would have no
 equal. A command still always has its reply's code, and a later line is never given to the next command.
 
+**Events repeat at most 1 KiB of a field.** The first version gave each attachment the mail's whole envelope, so that a part of 40 bytes
+could give an event of 190 KB. Review found it; the fuzzers' inputs are too short to.
+
 **`ack_reason` is the wire's.** Writing 0 would make all `smb` events equal, with a wrong value.
+
+**Fuzzing** found nothing: each of the eight parsers' targets ran 5 minutes on half a core with sanitizers, from the captures' messages. That is only
+34,000 to 92,000 inputs each, because every input also passes the snapshot checks.
+
+## Lists of a million indicators
+
+`analyze` of the same 1 GB with one rule that lists a million values, in CPU seconds, three runs each:
+
+| List | 1 GB | A capture of 2 KB |
+| --- | --- | --- |
+| None | 0.72 to 1.00 | 0.03 |
+| Addresses | 1.89, 1.97, 2.22 | 1.09, 1.15, 1.31 |
+| Names | 3.43, 3.05, 2.98 | 2.27, 2.12, 1.79 |
+| Suffixes | 2.76, 2.88, 3.04 | 2.07, 1.79, 1.94 |
+
+The cost is loading, not lookups, which had 5 of 16,700 profile samples for names. The rules' text is escaped into the settings' JSON, parsed as
+JSON several times and then as TOML, and each value is checked. Staying within 10% of a run of 1 GB needs a set that is built once and mapped
+from a file, outside the settings. That was not built.

@@ -1,5 +1,7 @@
 #include "stages/decode/field_formats.h"
 
+#include <utility>
+
 #include <fmt/format.h>
 
 namespace eagerpipe {
@@ -44,6 +46,15 @@ std::string convert_utf16(ByteView bytes, bool is_big_endian) {
     }
   }
   return text;
+}
+
+void remove_long_fields(Bytes& fields) {
+  const Bytes all_fields = std::exchange(fields, {});
+  for (ByteView rest = all_fields; const std::optional<Field> field = take_field(rest);) {
+    if (field->value.size() <= kMaxRepeatedTextBytes) {
+      append_field(fields, field->id, field->value);
+    }
+  }
 }
 
 bool TextList::add(std::string_view text) {

@@ -23,6 +23,12 @@ std::string format_colon_hex(ByteView bytes);
 /// Converts UTF-16 to UTF-8, up to the first NUL. An unpaired surrogate keeps its three bytes, which results escape.
 std::string convert_utf16(ByteView bytes, bool is_big_endian = false);
 
+/// Limits text that later events repeat. Otherwise a few bytes of input could each give an event of 100 KB.
+inline constexpr size_t kMaxRepeatedTextBytes = 1024;
+
+/// Removes the fields whose values exceed kMaxRepeatedTextBytes.
+void remove_long_fields(Bytes& fields);
+
 /// A JSON array of strings that always fits in a field. It can be a part of an analyzer's state.
 class TextList {
  public:

@@ -74,6 +74,7 @@ void HttpFiles::begin_body(Direction direction, Bytes http_fields, bool lasts_un
   http_fields_ = std::move(http_fields);
   lasts_until_close_ = lasts_until_close;
   if (direction == kToServer && !head_.boundary.empty() && head_.content_encoding.empty()) {
+    remove_long_fields(http_fields_);
     form_.emplace(head_.boundary);
     return;
   }

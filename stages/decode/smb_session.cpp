@@ -82,9 +82,9 @@ SmbFileData SmbSession::add_request(const SmbMessage& request, AnalyzerContext& 
   }
   append_smb_request_fields(request, transaction.fields);
   if (command == kSmbTreeConnect) {
-    transaction.name = request.get_text(4);
+    transaction.name = request.get_text(4).substr(0, kMaxRepeatedTextBytes);
   } else if (command == kSmbCreate) {
-    transaction.name = request.get_text(44);
+    transaction.name = request.get_text(44).substr(0, kMaxRepeatedTextBytes);
     previous_file_id_ = kCreatedFileId;
     files_.insert(kCreatedFileId, {.name = transaction.name}, kMaxResourceCount);
   } else if (command == kSmbIoctl) {

@@ -76,7 +76,7 @@ void SmtpAnalyzer::process_command(std::string_view line, AnalyzerContext& conte
   }
   is_transaction_open_ |= !is_one_of(command, {"RSET"});
   if (is_one_of(command, {"EHLO", "HELO"})) {
-    helo_ = trim_blanks(line);
+    helo_ = trim_blanks(line).substr(0, kMaxRepeatedTextBytes);
   } else if (is_one_of(command, {"MAIL"})) {
     sender_ = get_path(line);
   } else if (is_one_of(command, {"RCPT"})) {
@@ -126,6 +126,7 @@ void SmtpAnalyzer::pass_chunk_bytes(uint64_t size, AnalyzerContext& context) {
 
 void SmtpAnalyzer::emit_file(const FileHasher& file, bool has_end, AnalyzerContext& context) {
   Bytes& fields = begin_fields(context);
+  remove_long_fields(fields);
   file.append_fields(fields, has_end, kToServer, transaction_index_);
   context.emit_transaction(EventType::kFileInfo, fields, time_ns_, file_count_++);
 }

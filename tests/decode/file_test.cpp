@@ -133,6 +133,25 @@ TEST(Smtp, ReportsEachMailWithItsAttachments) {
   EXPECT_EQ(events[3]["smtp"], R"({"helo": "pc"})"_json);
 }
 
+TEST(MimeFiles, DoNotRepeatLongFieldsForEachTinyPart) {
+  const std::string text(30'000, 'x');
+  std::string parts;
+  std::string commands;
+  for (int index = 0; index < 100; ++index) {
+    parts += "--b\r\nContent-Type: a/b; name=c\r\n\r\nd\r\n";
+    commands += "QUIT\r\n";
+  }
+  const std::string type = "Content-Type: multipart/form-data; boundary=b\r\n";
+  const std::string mail =
+      "EHLO " + text + "\r\nDATA\r\nFrom: " + text + "\r\n" + type + "\r\n" + parts + ".\r\n" + commands;
+  const std::string upload = make_body("POST /" + text + " HTTP/1.1\r\n" + type, parts);
+  for (const std::string& input : {mail, upload}) {
+    const Events events = decode_files(8000, {{kToServer, input}});
+    EXPECT_EQ(select_events(events, "fileinfo").size(), 100U);
+    EXPECT_LT(json(events).dump().size(), 10 * input.size());
+  }
+}
+
 TEST(Smtp, JoinsTheChunksOfBdat) {
   const std::string chunks = "BDAT 500\r\n" + kMail.substr(0, 500) + "BDAT " + std::to_string(kMail.size() - 500) +
                              " LAST\r\n" + kMail.substr(500);
