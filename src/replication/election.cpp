@@ -69,6 +69,11 @@ void Election::apply_assignment(PartitionId partition, bool may_vote) {
            .promised_shard = state.promised_shard,
            .rival_term = state.rival_term,
            .highest_term = state.highest_term};
+  if (membership == Membership::kNone) {
+    member_partitions_.erase(partition);
+  } else {
+    member_partitions_.insert(partition);
+  }
   const bool is_first = membership == Membership::kHolder && is_first_holder(partition);
   if (!is_first) {
     primary_.stop_leading(partition);
@@ -100,7 +105,7 @@ void Election::retry_waiting_messages() {
 
 void Election::on_link_lost(const PrimaryLink& link) {
   std::erase_if(waiting_prepares_, [&](const auto& waiting) { return waiting.second.link == &link; });
-  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+  for (const PartitionId partition : member_partitions_) {
     if (Partition& state = partitions_[partition]; state.has_primary && follower_.is_following(partition, link)) {
       state.silent_tick_count = std::max(state.silent_tick_count, kElectionTimeoutTicks - kReconnectTicks);
     }
@@ -304,9 +309,8 @@ Promise Election::describe_copy(PartitionId partition) const {
 
 void Election::run_tick() {
   const absl::flat_hash_set<ShardId> heard_shards = follower_.list_heard_shards();
-  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
-    const Partition& state = partitions_[partition];
-    if (state.membership != Membership::kNone && state.epoch == get_assignment(partition).epoch) {
+  for (const PartitionId partition : member_partitions_) {
+    if (partitions_[partition].epoch == get_assignment(partition).epoch) {
       watch_primary(partition, heard_shards);
     }
   }
@@ -348,9 +352,8 @@ void Election::watch_primary(PartitionId partition, const absl::flat_hash_set<Sh
 }
 
 void Election::add_to_report(LogReport& report) const {
-  for (size_t id = 0; id < partitions_.size(); ++id) {
-    const Partition& state = partitions_[id];
-    const auto partition = static_cast<PartitionId>(id);
+  for (const PartitionId partition : member_partitions_) {
+    const Partition& state = partitions_[partition];
     if (state.has_primary && state.promised_shard == context_.id) {
       const ShardId backup = primary_.find_complete_backup(partition);
       if (!is_first_holder(partition) || (backup.is_valid() && backup != get_assignment(partition).holders[1].shard)) {

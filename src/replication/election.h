@@ -202,6 +202,8 @@ class Election final : public VoteHandler, public PromiseHandler {
   Restorer& restorer_;
   RestoreSource& source_;
   std::vector<Partition> partitions_;
+  /// Those whose membership is not kNone.
+  std::set<PartitionId> member_partitions_;
   std::map<PartitionId, Candidacy> candidacies_;
   /// The partition, term and phase of each adoption or merge that has ended since continue_candidacies last ran.
   std::vector<std::tuple<PartitionId, uint32_t, Candidacy::Phase>> ended_phases_;

@@ -38,6 +38,7 @@ void Follower::stop_following(PartitionId partition, bool notifies_primary) {
     reject_session(partition, 0);
   }
   partitions_[partition] = {};
+  followed_partitions_.erase(partition);
   adoptions_.erase(partition);
 }
 
@@ -80,7 +81,7 @@ void Follower::run_tick(Duration shard_delay) {
   shard_delay_ = shard_delay - shard_delay % (kMinRemediedDelay / kMinDelayRatio);
   update_highest_claim();
   report_space();
-  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+  for (const PartitionId partition : followed_partitions_) {
     const Partition& state = partitions_[partition];
     // A complete holder reports the damage instead, so that it is not promoted meanwhile.
     if (state.link != nullptr && !state.comparison && !store_.get_partition(partition).get_corrupt_indexes().empty() &&
@@ -289,7 +290,8 @@ void Follower::on_backfill_end(PrimaryLink& link, const SessionIndex& position) 
 
 void Follower::on_link_lost(PrimaryLink& link) {
   votes_->on_link_lost(link);
-  for (Partition& state : partitions_) {
+  for (const PartitionId partition : followed_partitions_) {
+    Partition& state = partitions_[partition];
     state.link = state.link == &link ? nullptr : state.link;
   }
   restorer_.remove_link(link);
@@ -325,6 +327,7 @@ void Follower::start_session(PrimaryLink& link, Manifest manifest) {
            .copy_term = manifest.copy_epoch,
            .manifest_committed_index = manifest.committed_index,
            .manifest_last_index = manifest.last_index};
+  followed_partitions_.insert(partition);
   state.comparison = std::make_unique<ManifestComparison>(copy, std::move(manifest), is_trusted);
   add_session_step(
       partition, [this, partition](int64_t& budget) { return continue_session_start(partition, budget); },

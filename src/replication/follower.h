@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include <absl/container/flat_hash_set.h>
@@ -151,6 +152,8 @@ class Follower final : private PrimaryLinkHandler {
   const PartitionTable table_;
   VoteHandler* votes_ = nullptr;
   std::vector<Partition> partitions_;
+  /// Those that have had a session since stop_following.
+  std::set<PartitionId> followed_partitions_;
   std::map<PartitionId, Adoption> adoptions_;
   std::list<PrimaryLink> links_;
   CopyProver prover_;

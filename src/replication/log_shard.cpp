@@ -112,8 +112,8 @@ class MappedLogShard final : public LogShard {
   LogReport get_report() const override {
     LogReport report;
     report.disk_error = describe_disk_error();
-    for (size_t i = 0; i < get_assignments().size(); ++i) {
-      add_copy_to_report(static_cast<PartitionId>(i), report);
+    for (const PartitionId partition : own_partitions_) {
+      add_copy_to_report(partition, report);
     }
     primary_->add_to_report(report);
     election_->add_to_report(report);
@@ -136,7 +136,7 @@ class MappedLogShard final : public LogShard {
     size_t incomplete_count = 0;
     size_t entry_count = 0;
     size_t absent_count = 0;
-    for (size_t partition = 0; partition < get_assignments().size(); ++partition) {
+    for (const PartitionId partition : own_partitions_) {
       const PartitionCopy& copy = store_.get_partition(partition);
       if (primary_->is_acquired(partition)) {
         ++acquired_count;
@@ -294,7 +294,19 @@ class MappedLogShard final : public LogShard {
     store_.clear_loss_marker();
   }
 
+  void list_own_partitions() {
+    own_partitions_.clear();
+    for (size_t partition = 0; partition < get_assignments().size(); ++partition) {
+      const PartitionCopy& copy = store_.get_partition(partition);
+      if (get_assignments()[partition].lists_copy(context_->id) || copy.header != CopyHeader{} ||
+          copy.get_entry_count() > 0) {
+        own_partitions_.push_back(partition);
+      }
+    }
+  }
+
   void apply_map() {
+    list_own_partitions();
     update_loss_marker();
     int64_t budget = StepQueue::kIterationBudget;
     if (apply_assignments(budget) != StepQueue::Result::kDone && !std::exchange(is_map_step_queued_, true)) {
@@ -364,7 +376,7 @@ class MappedLogShard final : public LogShard {
     restorer_->run_tick();
     restore_source_->run_tick();
     dropper_->run_tick();
-    for (size_t partition = 0; partition < get_assignments().size(); ++partition) {
+    for (const PartitionId partition : own_partitions_) {
       if (get_assignments()[partition].state == PartitionState::kActive && is_ahead_of_holders(partition) &&
           (!is_promised_by_map(partition) || has_two_other_complete_holders(partition))) {
         dropper_->mark_diverged(partition);
@@ -458,6 +470,8 @@ class MappedLogShard final : public LogShard {
   const bool had_unidentified_entries_;
   StepQueue steps_;
   replication::WriteDelayMeter write_meter_;
+  /// Those that the map lists for this shard, or of which it had a copy when the map came. No other copy can begin.
+  std::vector<PartitionId> own_partitions_;
   bool is_map_step_queued_ = false;
   uint64_t logged_takeover_count_ = 0;
   uint64_t logged_substitution_count_ = 0;

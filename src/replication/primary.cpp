@@ -28,6 +28,7 @@ void Primary::start_term(PartitionId partition, uint32_t term, ShardId silent_sh
   EAGERPIPE_CHECK(copy.header.gap.is_empty() && !find_needed_absent_entry(copy) && term > get_term(partition));
   suspend_term(partition);
   Partition& state = partitions_[partition];
+  led_partitions_.insert(partition);
   state.term = term;
   state.is_suspended = state.is_acquisition_queued = false;
   state.durable_index.reset();
@@ -74,6 +75,7 @@ void Primary::stop_leading(PartitionId partition) {
     return;
   }
   suspend_term(partition);
+  led_partitions_.erase(partition);
   if (const Partition previous = std::exchange(partitions_[partition], {}); previous.is_acquired) {
     handler_->on_partition_lost(partition);
   } else if (previous.is_loading) {
@@ -105,7 +107,7 @@ void Primary::handle_disk_progress() {
 
 void Primary::run_tick(Duration write_delay) {
   links_.run_tick();
-  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+  for (const PartitionId partition : led_partitions_) {
     for (Replica& replica : partitions_[partition].replicas) {
       // The corrupt entry has been released, so no report will start a new epoch.
       if (replica.session && (replica.session->has_backfill_failed || replica.session->has_ended) &&
@@ -113,18 +115,16 @@ void Primary::run_tick(Duration write_delay) {
         end_session(replica.session);
       }
     }
-    if (is_leading(partition)) {
-      // A failed follower stays listed while nothing can replace it. If it is the only one, it cannot succeed this
-      // primary without a new epoch, so the leading controller answers for it.
-      if (const Partition& state = partitions_[partition];
-          state.replicas.size() == 1 && !state.is_suspended &&
-          is_term_of_epoch(state.term, get_assignment(partition).epoch) &&
-          !context_.map.get().nodes[state.replicas[0].link->get_shard().node].is_running()) {
-        advance_proof(partition, context_.map.get_confirmation_time());
-      }
-      send_term_checks(partition);
-      review_followers(partition);
+    // A failed follower stays listed while nothing can replace it. If it is the only one, it cannot succeed this
+    // primary without a new epoch, so the leading controller answers for it.
+    if (const Partition& state = partitions_[partition];
+        state.replicas.size() == 1 && !state.is_suspended &&
+        is_term_of_epoch(state.term, get_assignment(partition).epoch) &&
+        !context_.map.get().nodes[state.replicas[0].link->get_shard().node].is_running()) {
+      advance_proof(partition, context_.map.get_confirmation_time());
     }
+    send_term_checks(partition);
+    review_followers(partition);
   }
   measure_followers();
   review_delays(write_delay);
@@ -269,7 +269,7 @@ void Primary::on_update(const FollowerLink& link, const FollowerUpdate& update) 
 }
 
 void Primary::on_link_ready(FollowerLink& link) {
-  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+  for (const PartitionId partition : led_partitions_) {
     for (Replica& replica : partitions_[partition].replicas) {
       if (replica.link.get() == &link && !replica.session) {
         start_session(partition, replica);
@@ -280,7 +280,7 @@ void Primary::on_link_ready(FollowerLink& link) {
 
 void Primary::on_link_lost(FollowerLink& link) {
   offer_handler_->on_link_lost(link);
-  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+  for (const PartitionId partition : led_partitions_) {
     for (Replica& replica : partitions_[partition].replicas) {
       if (replica.link.get() == &link) {
         end_session(replica.session);

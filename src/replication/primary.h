@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <ranges>
+#include <set>
 #include <vector>
 
 #include <absl/container/inlined_vector.h>
@@ -227,6 +228,8 @@ class Primary final : private FollowerLinkHandler {
   TransferContext transfers_;
   FollowerLinkSet links_;
   std::vector<Partition> partitions_;
+  /// Those with a term, so that no periodic work grows with the cluster.
+  std::set<PartitionId> led_partitions_;
   /// The latest report of each partition that lags, and its time.
   std::map<PartitionId, std::pair<PartitionLag, TimePoint>> lags_;
   std::deque<UnsyncedIndex> unsynced_indexes_;

@@ -76,7 +76,7 @@ void Primary::move_partitions(const FollowerLink* backup_link, absl::FunctionRef
   const TimePoint now = context_.loop.get_time();
   std::vector<std::pair<double, PartitionId>> loads;
   double budget = 0;
-  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+  for (const PartitionId partition : led_partitions_) {
     const Partition& state = partitions_[partition];
     if (state.may_move() && (backup_link == nullptr || state.replicas.front().link.get() == backup_link)) {
       loads.emplace_back(state.estimate_byte_rate(now), partition);
@@ -126,7 +126,7 @@ bool Primary::try_leave_this_shard(PartitionId partition) {
 }
 
 void Primary::measure_usual_rates() {
-  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+  for (const PartitionId partition : led_partitions_) {
     Partition& state = partitions_[partition];
     if (!state.is_acquired) {
       continue;

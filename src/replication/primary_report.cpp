@@ -61,18 +61,17 @@ void Primary::add_to_report(LogReport& report) const {
     }
   }
   const TimePoint now = context_.loop.get_time();
-  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+  for (const PartitionId partition : led_partitions_) {
     const Partition& state = partitions_[partition];
-    if (const auto bytes_per_s = state.term == 0 ? 0 : static_cast<uint64_t>(state.byte_rate.get_rate(now));
+    if (const auto bytes_per_s = static_cast<uint64_t>(state.byte_rate.get_rate(now));
         bytes_per_s > 0 || lags_.contains(partition)) {
       const auto lag = lags_.find(partition);
-      report.partition_loads.push_back({static_cast<PartitionId>(partition), bytes_per_s,
+      report.partition_loads.push_back({partition, bytes_per_s,
                                         lag == lags_.end() ? PartitionLag::kNone : lag->second.first,
                                         store_.get_partition(partition).header.committed_index});
     }
-    if (const LogUsage usage = get_usage(partition); state.term != 0 && usage.used_bytes >= usage.capacity_bytes) {
-      report.blocked_partitions.push_back(
-          {static_cast<PartitionId>(partition), store_.get_partition(partition).used_bytes});
+    if (const LogUsage usage = get_usage(partition); usage.used_bytes >= usage.capacity_bytes) {
+      report.blocked_partitions.push_back({partition, store_.get_partition(partition).used_bytes});
     }
     const PartitionInfo& assignment = get_assignment(partition);
     for (const Replica& replica : state.replicas) {
@@ -80,13 +79,12 @@ void Primary::add_to_report(LogReport& report) const {
       if (const Holder* holder = assignment.find_holder(shard); holder != nullptr && !replica.is_standby) {
         const bool is_complete = holder->state == HolderState::kComplete;
         if (!is_complete && holder == &assignment.holders.back() && replica.link->is_backfill_blocked()) {
-          report.blocked_backfills.push_back({static_cast<PartitionId>(partition), state.term});
+          report.blocked_backfills.push_back({partition, state.term});
         }
         // A follower that is known to be complete can replace a primary that cannot write.
         if ((!is_complete || assignment.min_copy_epoch == 0 || !assignment.retired_holders.empty()) &&
             (state.durable_index || !report.disk_error.empty()) && replica.session && replica.session->is_complete) {
-          report.synchronized_followers.push_back(
-              {static_cast<PartitionId>(partition), state.term, shard, state.durable_index.has_value()});
+          report.synchronized_followers.push_back({partition, state.term, shard, state.durable_index.has_value()});
         }
       }
       // This wait outlasts sessions and connections, unlike the meter's samples. Its first tick may be partial.
