@@ -1,6 +1,7 @@
 #include "capture/capture_scanner.h"
 
 #include "base/hash.h"
+#include "capture/input_prefetch.h"
 
 namespace eagerpipe {
 namespace {
@@ -13,6 +14,7 @@ size_t CaptureScanner::scan(ByteView chunk) {
   const uint64_t chunk_offset = reader_.get_input_bytes();
   uint64_t end_offset = chunk_offset;
   for (CaptureReader::Item item; reader_.read_item(chunk, InputState::kPaused, item);) {
+    prefetch_input(chunk, item.bytes.size());
     if (item.outcome) {
       scan_record(item);
       end_offset = std::max(end_offset, item.get_end_offset());

@@ -80,10 +80,12 @@ std::vector<SendInput> open_inputs(const SendOptions& options) {
     inputs.push_back(open_path(path, options.is_followed));
   }
   if (!options.interfaces.empty() && !options.stream_name.empty()) {
-    inputs.push_back({.live_input = open_interface_input(options.interfaces, options.filter)});
+    inputs.push_back(
+        {.live_input = open_interface_input(options.interfaces, options.filter, options.settings.lane_count)});
   } else {
     for (const std::string& name : options.interfaces) {
-      inputs.push_back({.stream_name = name, .live_input = open_interface_input({name}, options.filter)});
+      inputs.push_back({.stream_name = name,
+                        .live_input = open_interface_input({name}, options.filter, options.settings.lane_count)});
     }
   }
   for (const std::string& text : options.connect_addresses) {

@@ -60,6 +60,6 @@ LiveInput open_directory_input(const std::filesystem::path& directory, bool is_f
 LiveInput open_connecting_input(const Address& address, bool is_followed);
 LiveInput open_listening_input(const Address& address, bool is_followed, bool is_remote_allowed);
 /// Merges the interfaces' packets in time order. `filter` is a pcap-filter(7) expression, or empty.
-LiveInput open_interface_input(const std::vector<std::string>& names, const std::string& filter);
+LiveInput open_interface_input(const std::vector<std::string>& names, const std::string& filter, int lane_count);
 
 }  // namespace eagerpipe

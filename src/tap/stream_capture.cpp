@@ -38,9 +38,12 @@ void StreamCapture::append_filtered_records() {
   }
 }
 
-void StreamCapture::write_records() {
+void StreamCapture::write_records(ByteView whole_records) {
   const uint64_t packet_count = scanner_.get_packet_count();
   const bool is_stream_empty = writer_.get_packet_count() == 0;
+  if (!whole_records.empty()) {
+    writer_.write_records(scanner_, whole_records);
+  }
   while (const auto part = cutter_.take_part()) {
     writer_.write_records(scanner_, part->bytes, keeps_damage_);
   }

@@ -26,8 +26,8 @@ class StreamCapture {
   /// Returns memory for the next bytes; commit then says how many were filled.
   MutableByteView get_space(size_t size) { return filter_ ? filter_->get_space(size) : cutter_.get_space(size); }
   void commit(size_t size);
-  /// Spools the whole records so far.
-  void write_records();
+  /// Spools the whole records so far. An interface passes its own instead, which are at most a chunk or one record.
+  void write_records(ByteView whole_records = {});
   /// If the input has nothing to read now: the packet time that its link has reached, if that is known to be quiet.
   std::optional<int64_t> find_quiet_time_ns() const;
   /// The time of the last spooled packet.

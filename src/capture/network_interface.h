@@ -15,7 +15,6 @@ namespace eagerpipe {
 class NetworkInterface {
  public:
   static constexpr int kSnapshotBytes = 262'144;
-  static constexpr int kKernelBufferBytes = 64 << 20;
   /// The kernel hands over a block of packets at the latest after twice this time.
   static constexpr std::chrono::milliseconds kBlockTimeout{10};
 
@@ -26,9 +25,8 @@ class NetworkInterface {
   };
 
   /// `filter` is a pcap-filter(7) expression, or empty.
-  NetworkInterface(std::string name, const std::string& filter);
+  NetworkInterface(std::string name, const std::string& filter, int buffer_bytes);
 
-  const std::string& get_name() const { return name_; }
   /// As in a pcap file's header.
   uint32_t get_link_type() const;
   int get_descriptor() const { return pcap_get_selectable_fd(handle_.get()); }

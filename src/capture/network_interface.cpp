@@ -1,4 +1,4 @@
-#include "tap/network_interface.h"
+#include "capture/network_interface.h"
 
 #include <algorithm>
 #include <array>
@@ -42,8 +42,8 @@ uint32_t read_rx_dropped(const std::string& name) {
 
 }  // namespace
 
-NetworkInterface::NetworkInterface(std::string name, const std::string& filter)
-    : name_(std::move(name)), handle_(open_handle(filter, kSnapshotBytes, kKernelBufferBytes)) {
+NetworkInterface::NetworkInterface(std::string name, const std::string& filter, int buffer_bytes)
+    : name_(std::move(name)), handle_(open_handle(filter, kSnapshotBytes, buffer_bytes)) {
   if (pcap_datalink(handle_.get()) == DLT_EN10MB) {
     unhandled_frames_ = open_handle("inbound and not (ip or ip6 or arp)", kCounterSnapshotBytes, kCounterBufferBytes);
   }

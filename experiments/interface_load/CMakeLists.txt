@@ -1,0 +1,3 @@
+add_executable(replay_capture EXCLUDE_FROM_ALL replay_capture.cpp)
+target_link_libraries(replay_capture PRIVATE CLI11::CLI11 eagerpipe_capture)
+eagerpipe_optimize_program(replay_capture)
