@@ -165,7 +165,7 @@ int64_t DirectoryIndex::compute_order_time_ns(const File& file) const {
 }
 
 bool DirectoryIndex::update_unlinked_file(File& file) {
-  const std::optional<FileStatus> status = get_file_status(file.get_descriptor());
+  const std::optional<FileAttributes> status = get_file_status(file.get_descriptor());
   if (!status) {
     return false;
   }

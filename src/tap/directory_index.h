@@ -25,7 +25,7 @@ class DirectoryIndex {
     /// Equal for names that differ only in digits, as those of one writer do.
     uint64_t series_id = 0;
     /// As in the last ListedFile. The record has an unreliable status without its change time.
-    FileStatus status;
+    FileAttributes status;
     bool is_status_reliable = true;
     /// It has bytes that the last listing found, and that are not spooled.
     bool is_pending = false;

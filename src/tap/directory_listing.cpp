@@ -22,7 +22,7 @@ int64_t convert_to_ns(const timespec& time) {
   return time.tv_sec * int64_t{1'000'000'000} + time.tv_nsec;
 }
 
-FileStatus convert_status(const struct stat& status) {
+FileAttributes convert_status(const struct stat& status) {
   return {static_cast<uint64_t>(status.st_size), convert_to_ns(status.st_mtim), convert_to_ns(status.st_ctim)};
 }
 
@@ -66,7 +66,7 @@ std::vector<ListedFile> list_files(const std::filesystem::path& directory) {
   return entries;
 }
 
-std::optional<FileStatus> get_file_status(const FileDescriptor& file) {
+std::optional<FileAttributes> get_file_status(const FileDescriptor& file) {
   struct stat status {};
   return ::fstat(file.get(), &status) == 0 ? std::optional(convert_status(status)) : std::nullopt;
 }

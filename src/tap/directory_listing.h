@@ -10,12 +10,12 @@
 namespace eagerpipe {
 
 /// Changes whenever a file does.
-struct FileStatus {
+struct FileAttributes {
   uint64_t size = 0;
   int64_t modification_time_ns = 0;
   int64_t change_time_ns = 0;
 
-  bool operator==(const FileStatus&) const = default;
+  bool operator==(const FileAttributes&) const = default;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -27,7 +27,7 @@ struct ListedFile {
   /// Identifies the inode.
   uint64_t file_id = 0;
   std::string name;
-  FileStatus status;
+  FileAttributes status;
   /// A file can change within its timestamps' granularity without changing them. This one is older than that.
   bool is_status_reliable = false;
 };
@@ -35,7 +35,7 @@ struct ListedFile {
 /// The regular files of `directory` that are not hidden. Throws Error.
 std::vector<ListedFile> list_files(const std::filesystem::path& directory);
 
-std::optional<FileStatus> get_file_status(const FileDescriptor& file);
+std::optional<FileAttributes> get_file_status(const FileDescriptor& file);
 /// Whether `file` is the one that a listing of `directory` gave `file_id`.
 bool has_file_id(const FileDescriptor& file, const std::filesystem::path& directory, uint64_t file_id);
 

@@ -32,7 +32,7 @@ struct FileRecord {
   /// Identifies the inode.
   uint64_t file_id = 0;
   /// At the last listing.
-  FileStatus status;
+  FileAttributes status;
   /// All that the file had with `status` is spooled.
   bool is_sent = false;
   /// `seen` covers all that the file had with `status`.

@@ -46,7 +46,7 @@ bool pass_equal_records(CaptureFile& reader, const FileTail& tail, uint64_t size
 }  // namespace
 
 OverwriteCheck check_overwrite(const CaptureFile& file, const FileTail& tail) {
-  const std::optional<FileStatus> status = get_file_status(file.get_descriptor());
+  const std::optional<FileAttributes> status = get_file_status(file.get_descriptor());
   if (tail.key == 0 || !status) {
     return {};
   }

@@ -246,7 +246,7 @@ TEST_F(SpoolTest, LedgerContinuesTheVersionsOfEarlierReleases) {
   for (const uint32_t version : {1, 2, 3}) {
     Bytes payload =
         encode(version, SpoolWriter::State{}, std::string("captures"), std::optional<FileCursor>(), uint64_t{1}, false,
-               FileRecord::State::kPresent, std::string("earlier"), uint64_t{9}, FileStatus{}, true, true);
+               FileRecord::State::kPresent, std::string("earlier"), uint64_t{9}, FileAttributes{}, true, true);
     append_bytes(payload, view_object(fingerprint));
     append_bytes(payload, view_object(fingerprint));
     append_bytes(payload, encode(std::string(), false, false, false, uint64_t{3}));
