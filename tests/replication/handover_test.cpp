@@ -147,6 +147,18 @@ TEST_F(HandoverTest, HedgedEntrySurvivesTheLossOfThePrimary) {
       2s));
 }
 
+TEST_F(HandoverTest, NoHedgeCommitsAnEarlierEntryThatExceedsTheBudget) {
+  run_load(200ms);
+  ASSERT_TRUE(cluster_.wait_until_committed());
+  cluster_.get_process(kBackup).process.pause();
+  const uint64_t committed_count = model_.committed_count;
+  ASSERT_TRUE(cluster_.get_client(kPrimary).write_entry(0, {.payload_bytes = 15'000}));
+  ASSERT_TRUE(cluster_.get_client(kPrimary).write_entry(0, {.payload_bytes = 100}));
+  ASSERT_EQ(cluster_.get_client(kPrimary).get_writer_count(), 0U);
+  simulation_.run_for(200ms);
+  EXPECT_EQ(model_.committed_count, committed_count);
+}
+
 TEST_F(HandoverTest, HedgesTakeATenthOfTheBytesAtMost) {
   set_write_latency(kBackup, 25ms);
   run_load(3s);
