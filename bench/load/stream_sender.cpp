@@ -73,6 +73,7 @@ void StreamSender::add_due_chunk(double now_s) {
        .scheduling_delay_10us = static_cast<uint16_t>(std::min<double>((now_s - chunk.due_s) * 1e5, UINT16_MAX)),
        .is_last = chunk.is_last,
        .is_promoted = chunk.is_promoted});
+  due_bytes_ += chunk.byte_count;
   ++get_counts().due_count;
   context_.progress.last_due_s = chunk.due_s;
   if (is_refused_) {

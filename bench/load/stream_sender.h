@@ -46,6 +46,7 @@ class StreamSender : private TapStreamHandler {
   void on_opening() override;
   void on_opened(const StreamOpened& opened) override;
   std::optional<TapChunk> start_chunk(uint64_t sequence) override;
+  uint64_t get_ready_offset() const override { return due_bytes_; }
   size_t read_chunk(MutableByteView destination) override;
   void on_chunk_sent(uint64_t sequence) override;
   void on_accepted(uint64_t next_sequence) override;
@@ -78,6 +79,7 @@ class StreamSender : private TapStreamHandler {
   /// The latest attempt of chunk accepted_count_ and of each later one that was started.
   std::vector<Attempt> attempts_;
   uint64_t started_bytes_ = 0;
+  uint64_t due_bytes_ = 0;
   /// The bytes that the current attempt has yet to send. The last held_bytes_ of them wait until hold_end_s_.
   uint32_t unread_bytes_ = 0;
   uint32_t held_bytes_ = 0;

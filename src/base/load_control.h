@@ -112,21 +112,10 @@ struct LoadControl {
   double established_rate_tolerance = 1.25;
   /// A backlog is a stage's shortage only above this utilization. Below it, placement is the remedy.
   double saturated_utilization = 0.9;
-  /// A queue with fewer bytes is the random arrival of a few chunks, so low rates tolerate longer delays.
-  double min_overload_bytes = 1e6;
-  /// In a shortage a shard admits at least this share of its served rate, and the rest drains the queue. An interval
-  /// without a queue multiplies the limit by the second factor at first, and by more later.
-  double admission_decrease_factor = 0.85;
-  double admission_increase_factor = 1.015;
-  /// The log absorbs a shortage of this length before established traffic is refused, and a refused stream has at least
-  /// one chunk admitted per this time (P3).
+  /// An overload refuses a stream for about this long at a time.
   Duration max_refusal_time = 4s;
-  /// This fraction of the admitted rate is divided equally among a shard's streams, whatever their priorities.
-  double guaranteed_share = 0.25;
-  /// A busy reply asks for a random delay up to max_backlog_time. Beyond max_refusal_rate replies per second and shard,
-  /// that grows up to max_retry_delay, so that retries do not take the CPU time of admitted traffic.
+  /// A tap that lacks log space retries within this time.
   Duration max_retry_delay = 1s;
-  double max_refusal_rate = 500;
 };
 
 inline constexpr LoadControl kLoadControl;

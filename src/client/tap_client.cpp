@@ -19,12 +19,6 @@ constexpr size_t kMaxPieceBytes = 128U << 10;
 constexpr Duration kPacingInterval = 200ms;
 constexpr Duration kMaxPacingTimerDelay = 2ms;
 constexpr size_t kMinPacedPieceBytes = 4U << 10;
-/// After a busy reply, the bytes of the next chunks wait for this time after their headers, so that another refusal
-/// wastes no bandwidth. It doubles with each refusal.
-constexpr Duration kMinRetryHoldTime = 20ms;
-constexpr Duration kMaxRetryHoldTime = 80ms;
-/// Ingress often admits one chunk of a refused stream, and refuses the second.
-constexpr int kHeldChunkCount = 2;
 constexpr int kMaxChunkTimeoutFactor = 16;
 constexpr Duration kNameInUseRetryDelay = 250ms;
 /// Shorter refusals are usual in an overload, in which a search for another primary would only add connections.
@@ -100,7 +94,7 @@ bool TapClient::take_transfer_progress() {
   for (const auto& entry : links_) {
     const auto is_transferring = [&](const TapStream* stream) {
       return stream->primary_ == entry.first && stream->state_ == TapStream::State::kSending &&
-             (stream->unsent_bytes_ || stream->channel_->is_in_transit()) &&
+             ((stream->unsent_bytes_ && !stream->header_) || stream->channel_->is_in_transit()) &&
              stream->attempt_count_ <= kMaxProgressAttemptCount;
     };
     if (const uint64_t bytes = count_acknowledged_bytes(entry.first);
@@ -351,7 +345,15 @@ void TapStream::on_reply(MessageType type, ByteView body) {
     return;
   }
   if (type == ChunksAccepted::kType && (state_ == State::kSending || state_ == State::kBusy)) {
-    accept_chunks(decode<ChunksAccepted>(body).next_sequence);
+    const auto accepted = decode<ChunksAccepted>(body);
+    apply_grant(accepted.grant_end_offset);
+    accept_chunks(accepted.next_sequence);
+  } else if (type == Grant::kType && (state_ == State::kSending || state_ == State::kBusy)) {
+    apply_grant(decode<Grant>(body).end_offset);
+    if (std::exchange(state_, State::kSending) == State::kBusy) {
+      restart_reply_timeout();
+      wake();
+    }
   } else if (type == StreamOpened::kType && state_ == State::kOpening) {
     handle_opened(decode<StreamOpened>(body));
   } else if (type == Busy::kType) {
@@ -382,12 +384,12 @@ void TapStream::handle_opened(const StreamOpened& opened) {
   request_.is_reconnect = true;
   ++attempt_count_;
   request_.generation = opened.generation;
-  held_chunk_count_ = 0;
   has_been_redirected_ = false;
+  grant_end_offset_ = opened.grant_end_offset;
   state_ = State::kSending;
   send_sequence_ = next_sequence;
   resend_end_offset_ = max_send_offset_ = is_reconnect ? max_send_offset_ : 0;
-  unsent_bytes_.reset();
+  drop_started_chunk();
   reconnect_delay_ = client_.settings_.initial_reconnect_delay;
   timer_.cancel();
   wake();
@@ -431,10 +433,9 @@ void TapStream::handle_busy(const Busy& busy) {
     state_ = State::kOpenRefused;
   } else if (state_ == State::kSending && busy.sequence >= accepted_sequence_ && busy.sequence <= send_sequence_) {
     state_ = State::kBusy;
-    retry_hold_time_ = std::clamp(2 * retry_hold_time_, kMinRetryHoldTime, kMaxRetryHoldTime);
-    held_chunk_count_ = kHeldChunkCount;
+    grant_end_offset_ = grant_end_offset_ == kUnlimitedGrant ? kUnlimitedGrant : 0;
     send_sequence_ = busy.sequence;
-    unsent_bytes_.reset();
+    drop_started_chunk();
   } else {
     return;
   }
@@ -446,6 +447,15 @@ void TapStream::handle_busy(const Busy& busy) {
   attempt_count_ = 0;
   wait_reason_ = "ingress is busy: " + busy.reason;
   handler_.on_busy(busy);
+}
+
+void TapStream::apply_grant(uint64_t end_offset) {
+  grant_end_offset_ = end_offset;
+  if (is_grant_requested_ && header_->chunk.offset < end_offset) {
+    is_grant_requested_ = false;
+    restart_reply_timeout();
+    wake();
+  }
 }
 
 void TapStream::accept_chunks(uint64_t next_sequence) {
@@ -462,7 +472,6 @@ void TapStream::accept_chunks(uint64_t next_sequence) {
   attempt_count_ = 0;
   if (state_ == State::kSending) {
     wait_reason_.clear();
-    retry_hold_time_ = held_chunk_count_ > 0 ? retry_hold_time_ : 0s;
     restart_reply_timeout();
     if (is_window_full_) {
       wake();
@@ -491,23 +500,31 @@ bool TapStream::extend_reply_timeout() {
 
 void TapStream::restart_reply_timeout() {
   is_reply_timeout_extended_ = was_in_transit_ = false;
-  if (send_sequence_ > accepted_sequence_) {
+  if (send_sequence_ > accepted_sequence_ || is_grant_requested_) {
     timer_.start_after(chunk_timeout_);
   } else {
     timer_.cancel();
   }
 }
 
+void TapStream::drop_started_chunk() {
+  unsent_bytes_.reset();
+  header_.reset();
+  is_grant_requested_ = false;
+}
+
 void TapStream::send_chunks() {
   client_.map_follower_.check_link_delay();
   while (state_ == State::kSending) {
-    const std::optional<ChunkHeader> header = unsent_bytes_ ? std::nullopt : start_chunk();
     if (!unsent_bytes_) {
+      start_chunk();
+    }
+    if (!unsent_bytes_ || (header_ && !try_begin_transfer())) {
       return;
     }
     const size_t size = *unsent_bytes_ > 0 ? plan_piece() : 0;
     const Slice piece = size > 0 ? read_piece(size) : Slice();
-    send_piece(header, piece);
+    send_piece(std::exchange(header_, std::nullopt), piece);
     if (*unsent_bytes_ > 0) {
       // Lets this piece leave, while it is in cache, before the next one is produced.
       if (size > 0 && piece.size() == size) {
@@ -517,7 +534,6 @@ void TapStream::send_chunks() {
     }
     unsent_bytes_.reset();
     ++send_sequence_;
-    held_chunk_count_ = std::max(held_chunk_count_ - 1, 0);
     if (!timer_.is_active()) {
       restart_reply_timeout();
     }
@@ -525,25 +541,17 @@ void TapStream::send_chunks() {
   }
 }
 
-bool TapStream::is_link_slow() const {
-  const auto entry = client_.links_.find(primary_);
-  return entry != client_.links_.end() && entry->second->link != nullptr &&
-         entry->second->link->get_queue_delay() > kMaxRetryHoldTime;
-}
-
-std::optional<ChunkHeader> TapStream::start_chunk() {
-  // Ingress discards every chunk behind a refused one, and the next attempt has to wait for all of their bytes.
-  const uint64_t max_chunk_count =
-      held_chunk_count_ > 0 && is_link_slow() ? 1 : client_.settings_.max_unaccepted_chunk_count;
-  is_window_full_ = send_sequence_ - accepted_sequence_ >= max_chunk_count;
+void TapStream::start_chunk() {
+  // An acceptance usually extends the grant. A request behind unaccepted chunks would also get a late reply.
+  is_window_full_ = send_sequence_ - accepted_sequence_ >=
+                    (send_offset_ < grant_end_offset_ ? client_.settings_.max_unaccepted_chunk_count : 1);
   if (is_window_full_ || (last_sequence_ && send_sequence_ > *last_sequence_) || channel_->get_writable_bytes() == 0) {
-    return std::nullopt;
+    return;
   }
   const std::optional<TapChunk> chunk = handler_.start_chunk(send_sequence_);
   update_share(chunk.has_value());
-  if (!chunk || (client_.settings_.has_transfer_window && chunk->max_bytes_per_s == 0 &&
-                 !client_.get_window(primary_).try_start(*this, chunk->header.chunk.byte_count))) {
-    return std::nullopt;
+  if (!chunk) {
+    return;
   }
   if (chunk->input_mapping != nullptr) {
     channel_->send(*chunk->input_mapping);
@@ -556,10 +564,23 @@ std::optional<ChunkHeader> TapStream::start_chunk() {
   unsent_bytes_ = chunk->header.chunk.byte_count;
   send_offset_ = chunk->header.chunk.offset;
   max_bytes_per_s_ = chunk->max_bytes_per_s;
-  if (held_chunk_count_ > 0) {
-    next_send_time_ = std::max(next_send_time_, client_.loop_.get_time() + retry_hold_time_);
+  header_ = chunk->header;
+}
+
+bool TapStream::try_begin_transfer() {
+  const ChunkInfo& chunk = header_->chunk;
+  if (chunk.byte_count == 0 || chunk.offset < grant_end_offset_) {
+    return !client_.settings_.has_transfer_window || max_bytes_per_s_ > 0 ||
+           client_.get_window(primary_).try_start(*this, chunk.byte_count);
   }
-  return chunk->header;
+  if (!std::exchange(is_grant_requested_, true)) {
+    const uint64_t ready_offset = std::max(handler_.get_ready_offset(), chunk.offset + chunk.byte_count);
+    channel_->send(GrantRequest{chunk, ready_offset - chunk.offset});
+    if (!timer_.is_active()) {
+      restart_reply_timeout();
+    }
+  }
+  return false;
 }
 
 void TapStream::update_share(bool has_chunk) {
@@ -575,7 +596,7 @@ size_t TapStream::plan_piece() {
   // Pacing these bytes again would add up to a chunk's whole sending time to the stall of a failover or a move.
   const bool is_resend = send_offset_ < resend_end_offset_;
   const bool is_paced = max_bytes_per_s_ > 0 && !is_resend;
-  if (now < next_send_time_ && (is_paced || held_chunk_count_ > 0)) {
+  if (now < next_send_time_ && is_paced) {
     pacing_timer_.start_at(next_send_time_);
     return 0;
   }

@@ -60,6 +60,9 @@ class TapStreamHandler {
   /// Starts an attempt to send chunk `sequence`, which follows the previous one or, for a resend, is any that is not
   /// accepted. Every attempt has the same header and bytes. If it returns nothing, the stream waits for wake().
   virtual std::optional<TapChunk> start_chunk(uint64_t sequence) = 0;
+  /// The offset up to which the stream's chunks are ready to be sent, or 0 if that is unknown. In an overload, ingress
+  /// divides its capacity by these backlogs.
+  virtual uint64_t get_ready_offset() const { return 0; }
   /// Stores the next bytes of the started chunk and returns their number. If that is less than `destination.size()`,
   /// the stream waits for wake().
   virtual size_t read_chunk(MutableByteView destination) = 0;
@@ -180,16 +183,18 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   void handle_opened(const StreamOpened& opened);
   void handle_redirect(const PrimaryHint& hint);
   void handle_busy(const Busy& busy);
+  void apply_grant(uint64_t end_offset);
   void accept_chunks(uint64_t next_sequence);
   void restart_reply_timeout();
   /// Returns true, and restarts the timer, if a slow link explains why no reply has come.
   bool extend_reply_timeout();
 
+  void drop_started_chunk();
   void send_chunks();
-  /// A busy reply would arrive after the hold time of the chunk's bytes.
-  bool is_link_slow() const;
-  /// Returns the next chunk's header, or nothing if the stream must wait.
-  std::optional<ChunkHeader> start_chunk();
+  /// Sets `header_`, unless the stream must wait.
+  void start_chunk();
+  /// Returns whether `header_` may be sent, and otherwise arranges a later call.
+  bool try_begin_transfer();
   /// A backlog from a holder's failure yields to the link's other streams (P3). `has_chunk` is the handler's answer.
   void update_share(bool has_chunk);
   /// The bytes of the started chunk that pacing and credit admit now. If it is 0, a later call is arranged.
@@ -229,8 +234,14 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   uint64_t accepted_sequence_ = 0;
   uint64_t send_sequence_ = 0;
   uint64_t started_sequence_ = 0;
-  /// The remaining bytes of chunk send_sequence_. It is empty until that chunk's header is sent.
+  /// The remaining bytes of chunk send_sequence_. It is empty until that chunk is started.
   std::optional<uint32_t> unsent_bytes_;
+  /// Of that chunk, until it is sent.
+  std::optional<ChunkHeader> header_;
+  /// Chunks may start below this offset.
+  uint64_t grant_end_offset_ = 0;
+  /// The reply to a GrantRequest for that chunk is due.
+  bool is_grant_requested_ = false;
   /// The stream's last chunk, once it was started.
   std::optional<uint64_t> last_sequence_;
   uint64_t last_checksum_ = 0;
@@ -240,9 +251,6 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   uint64_t send_offset_ = 0;
   uint64_t max_send_offset_ = 0;
   uint64_t resend_end_offset_ = 0;
-  /// The next chunks, including the started one, whose bytes wait for retry_hold_time_.
-  int held_chunk_count_ = 0;
-  Duration retry_hold_time_{};
   TimePoint next_send_time_;
   /// The partition's latest epoch without a complete backup, and until when the stream's chunks are excess traffic.
   uint32_t failover_epoch_ = 0;

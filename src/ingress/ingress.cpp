@@ -516,7 +516,7 @@ void Ingress::run_maintenance() {
     }
   }
   log_admission_.run_maintenance(streams_by_id_);
-  admission_.run_maintenance(streams_by_id_, next_delay);
+  admission_.run_maintenance(next_delay);
 }
 
 bool Ingress::pack_stream(IngressStream& stream) {

@@ -284,8 +284,7 @@ bool IngressStream::begin_chunk(const ChunkHeader& header, const Slice& payload)
     return false;
   }
   const TimePoint now = get_context().loop.get_time();
-  ingress_.get_admission().count_admitted_bytes(*tenant_usage_, header.chunk.byte_count);
-  ingress_.get_log_admission().count_admitted_bytes(header.chunk.byte_count);
+  ingress_.get_log_admission().record_chunk(*this, header.chunk.byte_count);
   rate_.record_arrival(header.chunk.byte_count, now);
   demand_.record_chunk(header.chunk.byte_count, now);
   update_tenant_usage();
@@ -340,9 +339,10 @@ bool IngressStream::is_next_result_overdue_at_log() const {
   return get_context().loop.get_time() - std::max(start_time, result_time_) > kLoadControl.max_replay_time;
 }
 
-bool IngressStream::is_backlogged() const {
-  return result_count_ < log_.get_accepted_position().next_sequence &&
-         get_context().loop.get_time() - log_.find_chunk(result_count_)->arrival_time > kLoadControl.max_backlog_time;
+Duration IngressStream::get_backlog_age() const {
+  return result_count_ < log_.get_accepted_position().next_sequence
+             ? get_context().loop.get_time() - log_.find_chunk(result_count_)->arrival_time
+             : 0s;
 }
 
 void IngressStream::set_result_count(uint64_t result_count) {
@@ -351,10 +351,13 @@ void IngressStream::set_result_count(uint64_t result_count) {
   result_count_ = result_count;
   result_time_ = get_context().loop.get_time();
   tap_wait_time_ = TimePoint::max();
-  ingress_.get_admission().count_delivered_bytes(backlog_bytes - get_backlog_bytes());
+  ingress_.get_admission().record_results(*this, backlog_bytes - get_backlog_bytes());
   update_tenant_usage();
   if (merge_ != nullptr) {
     merge_->schedule_work();
+  }
+  if (result_window_.is_active(result_time_) && tap_ != nullptr) {
+    tap_->handle_result();
   }
 }
 
@@ -404,7 +407,7 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
   ChunkBegin begin{.chunk = chunk.header.chunk, .byte_rate = static_cast<float>(demand_.get_rate(now))};
   const bool is_prompt = now - chunk.arrival_time <= kLoadControl.max_log_delay;
   is_recovering_ = is_recovering_ && !(is_prompt && has_caught_up());
-  if (is_prompt && !is_recovering_ && !is_tap_catching_up_) {
+  if (is_prompt && !is_recovering_ && !is_tap_catching_up_ && !result_window_.is_active(now)) {
     rate_.record_prompt_chunk(ingress_.get_admission().is_capacity_short(), now);
   } else if (ingress_.get_routing_settings().is_recovery_paced) {
     // All of a failure's backlog yields. If a part of it were live, the rest would starve and block its stream.

@@ -9,6 +9,7 @@
 #include "ingress/demand_estimator.h"
 #include "ingress/forward_cache.h"
 #include "ingress/lane_merge.h"
+#include "ingress/result_window.h"
 #include "ingress/route_controller.h"
 #include "ingress/stream_checksum_verifier.h"
 #include "ingress/stream_log.h"
@@ -24,6 +25,8 @@ struct TenantUsage {
   /// The sums of IngressStream::get_backlog_bytes and of StreamLog::get_retained_bytes.
   uint64_t backlog_bytes = 0;
   uint64_t retained_bytes = 0;
+  /// The backlogs that its taps have announced for the streams in the GrantQueue.
+  uint64_t requested_bytes = 0;
   /// The admitted bytes per second.
   RateMeter<2000> byte_rate;
   RateMeter<10000> quarantine_rate;
@@ -133,14 +136,16 @@ class IngressStream {
   bool has_pending_chunk() const { return log_.find_chunk(result_count_) != nullptr; }
   /// The appended bytes without a result.
   uint64_t get_backlog_bytes() const;
-  /// An accepted chunk is older than LoadControl::max_backlog_time, and has no result.
-  bool is_backlogged() const;
+  /// The age of the oldest accepted chunk without a result, or 0.
+  Duration get_backlog_age() const;
+  bool is_backlogged() const { return get_backlog_age() > kLoadControl.max_backlog_time; }
   /// The retained bytes of the stream's latest SpaceClaim.
   uint64_t get_claimed_bytes() const { return claimed_bytes_; }
   void set_claimed_bytes(uint64_t byte_count) { claimed_bytes_ = byte_count; }
   bool is_recovering() const { return is_recovering_; }
   const StreamRate& get_rate() const { return rate_; }
   StreamRate& get_rate() { return rate_; }
+  ResultWindow& get_result_window() { return result_window_; }
   double get_byte_rate() const { return rate_.get_recent_rate(get_context().loop.get_time()); }
   /// The bytes per second for which stages plan, or 0 if they are not known yet.
   double get_demand() const { return demand_.get_rate(get_context().loop.get_time()); }
@@ -183,6 +188,7 @@ class IngressStream {
   /// whose tap has waited for an unknown time.
   TimePoint tap_wait_time_ = TimePoint::max();
   StreamRate rate_;
+  ResultWindow result_window_;
   DemandEstimator demand_;
   std::shared_ptr<TenantUsage> tenant_usage_;
   /// This stream's parts of the sums in tenant_usage_.

@@ -255,22 +255,24 @@ uint64_t LogAdmission::estimate_holder_bytes(uint64_t own_bytes, uint64_t used_b
   return own_bytes + std::min(own_bytes, other_bytes + static_cast<uint64_t>(recent_bytes));
 }
 
-std::string_view LogAdmission::check_route(const IngressStream& stream) {
+std::string_view LogAdmission::check_route(const IngressStream& stream) const {
   const RouteController& routes = stream.get_routes();
   if (routes.is_failing() && stream.has_pending_chunk()) {
     return routes.get_problem();
   }
-  if (routes.is_suspended()) {
-    const TimePoint now = context_.loop.get_time();
-    if (selector_.is_pipeline_full() || now < next_resume_time_) {
-      return kStateFullReason;
-    }
+  const bool may_resume = !selector_.is_pipeline_full() && context_.loop.get_time() >= next_resume_time_;
+  return routes.is_suspended() && !may_resume ? kStateFullReason : "";
+}
+
+void LogAdmission::record_chunk(const IngressStream& stream, uint64_t byte_count) {
+  const TimePoint now = context_.loop.get_time();
+  admitted_rate_.add(static_cast<double>(byte_count), now);
+  if (const RouteController& routes = stream.get_routes(); routes.is_suspended()) {
     // In an interval, all shards together resume the state that a full stage has had to free, or one stream each.
     const double fraction =
         routes.get_state_fraction() * static_cast<double>(stream.get_ingress().count_primary_shards());
     next_resume_time_ = now + from_seconds(to_seconds(kResumeInterval) * std::min(1.0, fraction));
   }
-  return {};
 }
 
 std::string_view LogAdmission::check_retained_bytes(IngressStream& stream, uint64_t chunk_bytes) {

@@ -31,9 +31,7 @@ class LogAdmission {
 
   /// The space that a chunk of `stream` takes after check_chunk has admitted it.
   SpaceClass get_space_class(const IngressStream& stream, uint64_t chunk_bytes) const;
-  void count_admitted_bytes(uint64_t byte_count) {
-    admitted_rate_.add(static_cast<double>(byte_count), context_.loop.get_time());
-  }
+  void record_chunk(const IngressStream& stream, uint64_t byte_count);
   /// The stream has finished or is small again, so another may use the state reserve.
   void release_reserve(uint64_t stream_id);
 
@@ -68,7 +66,7 @@ class LogAdmission {
   std::string_view check_total_backlog(const IngressStream& stream, uint64_t chunk_bytes) const;
   uint64_t estimate_holder_bytes(uint64_t own_bytes, uint64_t used_bytes) const;
   std::string_view check_backlog(const IngressStream& stream) const;
-  std::string_view check_route(const IngressStream& stream);
+  std::string_view check_route(const IngressStream& stream) const;
   std::string_view check_retained_bytes(IngressStream& stream, uint64_t chunk_bytes);
   bool is_negligible(uint64_t byte_count) const;
   bool may_exceed_capacity(const IngressStream& stream, uint64_t chunk_bytes) const;

@@ -7,6 +7,7 @@
 #include "base/prefetch.h"
 #include "ingress/ingress.h"
 #include "pipeline/capture_stage.h"
+#include "runtime/random_delay.h"
 
 namespace eagerpipe {
 namespace {
@@ -16,6 +17,8 @@ using Cause = StreamRefused::Cause;
 /// A backup that takes nothing for this long has stalled. A starved stream also waits for one that is merely slow.
 constexpr Duration kBackupTimeout = 150ms;
 constexpr Duration kStarvedBackupTimeout = 1s;
+/// A tap that awaits a Grant repeats its request only to update its backlog, after up to this time.
+constexpr Duration kMaxRequestInterval = 4s;
 constexpr std::string_view kTombstonesReason =
     "the ingress log is full of the tombstones of finished streams; raise log.limit_bytes or lower "
     "ingress.tombstone_lifetime_s on the ingress nodes";
@@ -34,11 +37,7 @@ bool is_valid_utf8_name(const std::string& name) {
 
 TapSession::TapSession(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelReceiver> channel,
                        std::string permitted_tenant)
-    : ingress_(ingress),
-      id_(id),
-      channel_(std::move(channel)),
-      permitted_tenant_(std::move(permitted_tenant)),
-      creation_time_(ingress.get_context().loop.get_time()) {
+    : ingress_(ingress), id_(id), channel_(std::move(channel)), permitted_tenant_(std::move(permitted_tenant)) {
   channel_->set_handler(*this);
 }
 
@@ -59,7 +58,7 @@ void TapSession::on_readable() {
 }
 
 bool TapSession::read_items() {
-  if (has_waited_for_failover()) {
+  if (wait_start_time_ && is_delayed_by_failover()) {
     begin_catch_up();
   }
   bool has_progress = false;
@@ -90,6 +89,9 @@ TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
   }
   if (item.type == ChunkHeader::kType && is_opened_) {
     return begin_chunk(decode<ChunkHeader>(item.bytes.get_bytes()), item.arrival_time);
+  }
+  if (item.type == GrantRequest::kType && grant_) {
+    return request_grant(decode<GrantRequest>(item.bytes.get_bytes()));
   }
   if (item.type == InputMapping::kType && is_opened_) {
     next_mapping_ = decode<InputMapping>(item.bytes.get_bytes());
@@ -210,10 +212,8 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
   if (!ingress_.has_tombstone_space(request.tenant)) {
     return request.is_stored_input ? reject_invalid(std::string(kTombstonesReason)) : reply_busy(0, kTombstonesReason);
   }
-  std::string_view reason = ingress_.get_log_admission().check_new_stream(request.tenant, partition,
-                                                                          ingress_.get_backlog_bytes(request.tenant));
-  const Duration wait_time = ingress_.get_context().loop.get_time() - creation_time_;
-  reason = reason.empty() ? ingress_.get_admission().check_new_stream(request.tenant, wait_time) : reason;
+  const std::string_view reason = ingress_.get_log_admission().check_new_stream(
+      request.tenant, partition, ingress_.get_backlog_bytes(request.tenant));
   if (!reason.empty()) {
     return reply_busy(0, reason);
   }
@@ -297,11 +297,23 @@ void TapSession::handle_commit() {
   const StreamPosition position = log.get_tap_position(log.get_accepted_position());
   if (!is_opened_ && log.is_committed()) {
     is_opened_ = true;
+    if (stream_->get_merge() == nullptr) {
+      grant_.emplace(ingress_.get_admission(), *stream_, static_cast<StreamGrant::Handler&>(*this));
+    }
     reply_opened(log, false);
   } else if (is_opened_ && position.next_sequence > acknowledged_count_) {
-    channel_->reply(ChunksAccepted{position.next_sequence});
+    channel_->reply(ChunksAccepted{position.next_sequence, get_grant_end_offset()});
+  }
+  if (grant_) {
+    grant_->handle_commit();
   }
   acknowledged_count_ = position.next_sequence;
+}
+
+void TapSession::handle_result() {
+  if (grant_) {
+    grant_->handle_result();
+  }
 }
 
 uint32_t TapSession::get_max_chunk_bytes() const {
@@ -314,6 +326,7 @@ void TapSession::reply_opened(const StreamLog& log, bool is_in_use, bool is_rese
                      .is_in_use = is_in_use,
                      .max_chunk_bytes = get_max_chunk_bytes(),
                      .is_reserved = is_reserved,
+                     .grant_end_offset = get_grant_end_offset(),
                      .lanes = log.get_record().lanes};
   if (is_exclusive_) {
     ingress_.list_generations(log, reply);
@@ -331,16 +344,11 @@ TapSession::Outcome TapSession::add_small_chunk(Slice message, TimePoint arrival
   return begin_chunk(header, arrival_time, message);
 }
 
-TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload) {
-  const ChunkInfo& chunk = header.chunk;
+std::optional<TapSession::Outcome> TapSession::check_chunk(const ChunkInfo& chunk) {
   if (const uint16_t count = stream_->get_log().get_record().lanes.count; count != lane_count_) {
     return reject_invalid(
         fmt::format("the stream's open generation has {} lanes, and the tap has {}", count, lane_count_));
   }
-  if (stream_->get_merge() != nullptr) {
-    return add_round(header);
-  }
-  ingress_.get_context().tracer->sample_chunk(stream_->get_log().get_id(), chunk, WaitQueue::kTap, arrival_time);
   stream_->abandon_chunk();
   const StreamPosition& position = stream_->get_log().get_appended_position();
   if (is_discarding_ && chunk.sequence > position.next_sequence) {
@@ -354,18 +362,66 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
     return reject_invalid(fmt::format("chunk {} at offset {} is not the next, which is chunk {} at offset {}",
                                       chunk.sequence, chunk.offset, position.next_sequence, position.byte_count));
   }
-  ReplicatedLog& log = ingress_.get_log();
   if (const uint64_t max_bytes = get_max_chunk_bytes(); chunk.byte_count > max_bytes) {
     return reject_invalid(fmt::format("a chunk of {} bytes exceeds the limit of {} bytes{}", chunk.byte_count,
                                       max_bytes, max_bytes < kMaxChunkBytes ? " that log.limit_bytes sets" : ""));
   }
-  const bool is_writable = log.is_writable(stream_->get_log().get_partition());
-  std::string_view reason =
-      ingress_.get_admission().check_chunk(*stream_, chunk, !is_writable && is_backup_stalled(chunk));
-  reason = reason.empty() ? ingress_.get_log_admission().check_chunk(*stream_, chunk) : reason;
+  return std::nullopt;
+}
+
+TapSession::Outcome TapSession::request_grant(const GrantRequest& request) {
+  const ChunkInfo& chunk = request.chunk;
+  if (const std::optional<Outcome> outcome = check_chunk(chunk)) {
+    return *outcome;
+  }
+  // A grant may be on its way to the tap, which would then send the chunk before it sees a refusal (I8).
+  const std::string_view reason =
+      grant_->covers(chunk) ? "" : ingress_.get_log_admission().check_chunk(*stream_, chunk);
   if (!reason.empty()) {
     return reply_busy(chunk.sequence, reason);
   }
+  is_grant_requested_ = is_request_unanswered_ = true;
+  if (grant_->request(chunk, request.backlog_bytes)) {
+    on_granted();
+  }
+  return Outcome::kHandled;
+}
+
+void TapSession::on_granted() {
+  is_request_unanswered_ = false;
+  if (std::exchange(is_grant_requested_, false)) {
+    channel_->reply(Grant{grant_->get_end_offset()});
+  }
+}
+
+void TapSession::on_grant_late() {
+  if (is_request_unanswered_) {
+    send_busy(stream_->get_log().get_appended_position().next_sequence, kOverloadReason,
+              draw_delay(ingress_.get_context().loop, kMaxRequestInterval / 2, kMaxRequestInterval));
+  }
+}
+
+TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload) {
+  const ChunkInfo& chunk = header.chunk;
+  if (!grant_ && stream_->get_log().get_record().lanes.count == lane_count_) {
+    return add_round(header);
+  }
+  ingress_.get_context().tracer->sample_chunk(stream_->get_log().get_id(), chunk, WaitQueue::kTap, arrival_time);
+  if (const std::optional<Outcome> outcome = check_chunk(chunk)) {
+    return *outcome;
+  }
+  is_grant_requested_ = is_request_unanswered_ = false;
+  const std::string_view reason = is_backup_stalled() ? "the ingress partition's backup does not answer"
+                                                      : ingress_.get_log_admission().check_chunk(*stream_, chunk);
+  if (!reason.empty()) {
+    return reply_busy(chunk.sequence, reason);
+  }
+  // A header without a grant is a request too.
+  if (!grant_->covers(chunk) && !grant_->request(chunk, chunk.byte_count)) {
+    return send_busy(chunk.sequence, kOverloadReason, ingress_.get_admission().draw_retry_delay());
+  }
+  ReplicatedLog& log = ingress_.get_log();
+  const StreamPosition& position = stream_->get_log().get_appended_position();
   if (!ingress_.may_write(*this, stream_->get_log().get_partition())) {
     return wait_until_writable();
   }
@@ -383,12 +439,11 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   // A tap that catches up after a stall yields to those that were not affected (P3).
   const bool has_tap_backlog =
       wait_start_time_ || stream_->get_log().get_accepted_position().next_sequence < chunk.sequence;
-  has_stalled_ = has_stalled_ || has_lost_backup_recently();
+  has_stalled_ = has_stalled_ || is_delayed_by_failover();
   const bool is_catching_up = has_stalled_ && has_tap_backlog && ingress_.get_routing_settings().is_recovery_paced;
   has_stalled_ = has_stalled_ && (has_tap_backlog || stream_->is_recovering());
   stream_->set_tap_catching_up(is_catching_up);
-  const bool is_excess = is_catching_up || (ingress_.get_routing_settings().is_recovery_paced &&
-                                            ingress_.get_admission().is_surplus(*stream_, chunk));
+  const bool is_excess = (grant_->renew(chunk) && ingress_.get_routing_settings().is_recovery_paced) || is_catching_up;
   if (!stream_->begin_chunk(header, payload)) {
     return reply_busy(chunk.sequence, kLogFullReason);
   }
@@ -456,13 +511,9 @@ void TapSession::measure_transfer(bool is_chunk_complete) {
   if (!is_chunk_complete) {
     return;
   }
-  // A refused stream has a backlog at its tap wherever its partition is, so a move would only add its pause. The
-  // pauses of its refusals hide that backlog from the meter for a while.
+  // A refused stream has a backlog at its tap wherever its partition is, so a move would only add its pause.
   const PartitionLag lag = transfer_meter_.end_chunk(now);
-  if (lag == PartitionLag::kNone && busy_time_ < now - kLoadControl.max_refusal_time) {
-    busy_time_.reset();
-  } else if (lag != PartitionLag::kNone && !is_stored_input_ &&
-             busy_time_ < now - kLoadControl.established_rate_lifetime) {
+  if (lag != PartitionLag::kNone && !is_stored_input_ && busy_time_ < now - kLoadControl.max_refusal_time) {
     ingress_.get_log().report_lag(stream_->get_log().get_partition(), lag, stream_->get_byte_rate());
   }
 }
@@ -485,9 +536,16 @@ TapSession::Outcome TapSession::verify_data(const Slice& data) {
 }
 
 TapSession::Outcome TapSession::reply_busy(uint64_t sequence, std::string_view reason) {
-  const auto delay_ms = static_cast<uint32_t>(
-      ingress_.get_admission().draw_retry_delay(stream_ == nullptr ? 0 : stream_->get_byte_rate()) / 1ms);
-  channel_->reply(Busy{sequence, delay_ms, std::string(reason)});
+  if (grant_) {
+    grant_->revoke(stream_->get_log().get_appended_position().byte_count);
+  }
+  is_grant_requested_ = false;
+  return send_busy(sequence, reason, ingress_.get_admission().draw_retry_delay());
+}
+
+TapSession::Outcome TapSession::send_busy(uint64_t sequence, std::string_view reason, Duration retry_delay) {
+  channel_->reply(Busy{sequence, static_cast<uint32_t>(retry_delay / 1ms), std::string(reason)});
+  is_request_unanswered_ = false;
   ++ingress_.get_counters().busy_reply_count;
   is_discarding_ = true;
   busy_time_ = ingress_.get_context().loop.get_time();
@@ -500,23 +558,28 @@ void TapSession::begin_catch_up() {
   set_share({get_share().weight, ingress_.get_routing_settings().is_recovery_paced});
 }
 
-bool TapSession::has_waited_for_failover() const {
-  const ShardContext& context = ingress_.get_context();
-  return wait_start_time_ && stream_ != nullptr &&
-         context.loop.get_time() - *wait_start_time_ > kLoadControl.max_backlog_time &&
-         !context.map.get().ingress_partitions[stream_->get_log().get_partition()].has_complete_backup();
+bool TapSession::is_delayed_by_failover() const {
+  if (stream_ == nullptr) {
+    return false;
+  }
+  const PartitionId partition = stream_->get_log().get_partition();
+  const TimePoint now = ingress_.get_context().loop.get_time();
+  return ingress_.get_log().find_substitution_time(partition) > now - kLoadControl.partition_smoothing_time ||
+         (now - wait_start_time_.value_or(now) > kLoadControl.max_backlog_time &&
+          !ingress_.get_context().map.get().ingress_partitions[partition].has_complete_backup());
 }
 
-bool TapSession::has_lost_backup_recently() const {
-  const std::optional<TimePoint> time = ingress_.get_log().find_substitution_time(stream_->get_log().get_partition());
-  return time && ingress_.get_context().loop.get_time() - *time < kLoadControl.partition_smoothing_time;
-}
-
-bool TapSession::is_backup_stalled(const ChunkInfo& chunk) const {
-  const Duration timeout =
-      ingress_.get_admission().is_starved(*stream_, chunk) ? kStarvedBackupTimeout : kBackupTimeout;
-  return wait_start_time_ && ingress_.get_context().loop.get_time() - *wait_start_time_ >= kBackupTimeout &&
-         ingress_.get_log().is_follower_stalled(stream_->get_log().get_partition(), timeout);
+bool TapSession::is_backup_stalled() const {
+  const TimePoint now = ingress_.get_context().loop.get_time();
+  const BufferPool& pool = ingress_.get_context().pool;
+  if (now - wait_start_time_.value_or(now) < kBackupTimeout ||
+      pool.get_used_bytes(Reserve::kInput) <= pool.get_share_bytes(Reserve::kInput) / 8 * 3) {
+    return false;
+  }
+  const bool is_starved =
+      !stream_->has_pending_chunk() && now - stream_->get_rate().get_arrival_time() > kStarvedBackupTimeout;
+  return ingress_.get_log().is_follower_stalled(stream_->get_log().get_partition(),
+                                                is_starved ? kStarvedBackupTimeout : kBackupTimeout);
 }
 
 TapSession::Outcome TapSession::wait_until_writable() {

@@ -6,6 +6,7 @@
 
 #include "base/containers.h"
 #include "base/fair_scheduler.h"
+#include "ingress/stream_grant.h"
 #include "ingress/transfer_meter.h"
 #include "protocol/tap_messages.h"
 #include "transport/link.h"
@@ -17,7 +18,7 @@ class IngressStream;
 class StreamLog;
 
 /// One channel from a tap: validates what it sends, passes it to the stream, and replies.
-class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler {
+class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler, StreamGrant::Handler {
  public:
   TapSession(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelReceiver> channel, std::string permitted_tenant);
 
@@ -25,6 +26,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   bool read_items();
   /// Called when an entry of the stream has committed.
   void handle_commit();
+  /// Called when the stream has new results, while its ResultWindow is active.
+  void handle_result();
   void prefetch_for_commit() const { prefetch_channel(channel_.get()); }
 
   // These destroy this session.
@@ -41,6 +44,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   void prefetch_for_input(size_t depth) const override;
   void on_readable() override;
   void on_receiver_closed(bool /*is_link_lost*/) override { close(); }
+  void on_granted() override;
+  void on_grant_late() override;
 
   Outcome handle_item(const ChannelItem& item);
   Outcome open_stream(const OpenStream& request);
@@ -50,7 +55,11 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   Outcome create_stream(const OpenStream& request, PartitionId partition, IngressStream* previous);
   Outcome resume_stream(const OpenStream& request, IngressStream& stream);
   uint32_t get_max_chunk_bytes() const;
+  uint64_t get_grant_end_offset() const { return grant_ ? grant_->get_end_offset() : kUnlimitedGrant; }
   void reply_opened(const StreamLog& log, bool is_in_use, bool is_reserved = false);
+  /// Returns nothing if `chunk` is valid, and is the stream's next.
+  std::optional<Outcome> check_chunk(const ChunkInfo& chunk);
+  Outcome request_grant(const GrantRequest& request);
   /// `payload` is all of the chunk's bytes, or empty if they follow.
   Outcome begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload = {});
   /// Takes the header of a merged stream's round.
@@ -60,14 +69,16 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   void measure_transfer(bool is_chunk_complete);
   Outcome verify_data(const Slice& data);
   Outcome append_data(const Slice& data, TimePoint arrival_time);
+  /// For every reason but load, so the tap has to ask again.
   Outcome reply_busy(uint64_t sequence, std::string_view reason);
+  Outcome send_busy(uint64_t sequence, std::string_view reason, Duration retry_delay);
   Outcome wait_until_writable();
   void begin_catch_up();
-  /// The current item has waited long, and its partition has lost a holder. A mere shortage demotes no stream.
-  bool has_waited_for_failover() const;
-  /// A standby has spared the stream a stall, but its second copy burdens a node until the controller has rebalanced.
-  bool has_lost_backup_recently() const;
-  bool is_backup_stalled(const ChunkInfo& chunk) const;
+  /// The partition has lost a holder, and the current item has waited long or a standby bears its second copies. A
+  /// mere shortage demotes no stream.
+  bool is_delayed_by_failover() const;
+  /// Waiting chunks would take the memory that the streams of healthy partitions need (I3).
+  bool is_backup_stalled() const;
   Outcome reject(StreamRefused::Cause cause, const std::string& message);
   Outcome reject_invalid(const std::string& message) { return reject(StreamRefused::Cause::kInvalidRequest, message); }
 
@@ -76,8 +87,13 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   std::unique_ptr<ChannelReceiver> channel_;
   /// Empty for any.
   std::string permitted_tenant_;
-  TimePoint creation_time_;
   IngressStream* stream_ = nullptr;
+  /// It is set once the stream is open, unless its chunks come from lanes.
+  std::optional<StreamGrant> grant_;
+  /// The tap has sent GrantRequest for the next chunk, and has had no Grant for it.
+  bool is_grant_requested_ = false;
+  /// That request has had no reply.
+  bool is_request_unanswered_ = false;
   bool is_opened_ = false;
   bool is_exclusive_ = false;
   bool accepts_redirects_ = false;
@@ -91,7 +107,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   uint64_t successor_tap_id_ = 0;
   /// From a busy reply until the refused chunk is sent again.
   bool is_discarding_ = false;
-  /// The time of the latest busy reply, until the stream has caught up.
+  /// The time of the latest busy reply.
   std::optional<TimePoint> busy_time_;
   uint64_t acknowledged_count_ = 0;
   /// It is stored when the next chunk is admitted.

@@ -16,6 +16,9 @@ inline constexpr uint32_t kLatestGeneration = 0xffffffff;
 /// A recovery may have lost any generation of a name, so each PartitionInfo::history has its own range of this size.
 inline constexpr uint64_t kGenerationCountPerHistory = 1'000'000;
 
+/// As the end of a grant, which is the offset below which a tap may start chunks.
+inline constexpr uint64_t kUnlimitedGrant = UINT64_MAX;
+
 /// How a tap computes ChunkHeader::stream_checksum.
 enum class StreamChecksumKind : uint8_t {
   /// The default on the wire. Ingress treats it as kOpaque.
@@ -85,6 +88,21 @@ struct SmallChunk : ChunkHeader {
   static constexpr uint8_t kType = 7;
   /// The size of the encoded header.
   static constexpr size_t kHeaderBytes = 42;
+};
+
+/// Takes the place of the header of a chunk that has no grant. The reply is Grant or Busy, and after Busy a Grant may
+/// follow without another request.
+struct GrantRequest {
+  static constexpr uint8_t kType = 9;
+
+  ChunkInfo chunk;
+  /// The bytes that the tap has ready to send, including the chunk's.
+  uint64_t backlog_bytes = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(chunk, backlog_bytes);
+  }
 };
 
 /// Which part of its input a tap has sent to a generation. Ingress only stores it, from the next chunk on, so that a
@@ -169,6 +187,7 @@ struct StreamOpened {
   /// The accepted positions of the listed generations whose abort waits for the sink. `generations` has only the end of
   /// their known results, and the final position is between the two.
   std::vector<GenerationState> pending_aborts;
+  uint64_t grant_end_offset = kUnlimitedGrant;
   /// Of `generation`.
   LaneInfo lanes;
 
@@ -178,6 +197,7 @@ struct StreamOpened {
     archive(generation, position, is_in_use, generations, accepts_small_chunks, max_chunk_bytes, is_reserved,
             input_mappings);
     serialize_appended(archive, pending_aborts);
+    serialize_appended(archive, grant_end_offset);
     serialize_appended(archive, lanes);
   }
 };
@@ -187,15 +207,30 @@ struct ChunksAccepted {
   static constexpr uint8_t kType = 4;
 
   uint64_t next_sequence = 0;
+  uint64_t grant_end_offset = kUnlimitedGrant;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(next_sequence);
+    serialize_appended(archive, grant_end_offset);
   }
 };
 
-/// Refuses chunk `sequence` and all that the tap sends before it sends that header again (I8); the tap may stop in the
-/// middle of a chunk. In reply to OpenStream, it refuses a new stream; the tap may repeat OpenStream on the channel.
+/// Answers GrantRequest. Load does not refuse the chunks that start below `end_offset`.
+struct Grant {
+  static constexpr uint8_t kType = 10;
+
+  uint64_t end_offset = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(end_offset);
+  }
+};
+
+/// Ends the grant, and refuses chunk `sequence` and all that the tap sends before it sends that header again (I8); the
+/// tap may stop in the middle of a chunk. In reply to OpenStream, it refuses a new stream; the tap may repeat
+/// OpenStream on the channel.
 struct Busy {
   static constexpr uint8_t kType = 5;
 

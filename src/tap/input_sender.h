@@ -33,6 +33,7 @@ class InputSender final : private TapStreamHandler, private ReadScheduler::Reade
   void on_name_in_use(const StreamOpened& opened) override;
   bool is_own_position(const StreamPosition& position) const override { return queue_.is_own_position(position); }
   std::optional<TapChunk> start_chunk(uint64_t sequence) override;
+  uint64_t get_ready_offset() const override { return queue_.get_position().byte_count; }
   size_t read_chunk(MutableByteView destination) override;
   void on_accepted(uint64_t next_sequence) override;
   void on_busy(const Busy& busy) override;

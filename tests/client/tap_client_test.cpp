@@ -28,13 +28,15 @@ class TapClientTest : public ClientFixture, public TapStreamHandler {
   void on_refused(const StreamRefused& refused) override { refusal = refused.cause; }
 
   /// Waits for the server's next channel, and answers its OpenStream.
-  RecordingChannel& accept_stream(size_t server_index, uint64_t next_sequence) {
+  RecordingChannel& accept_stream(size_t server_index, uint64_t next_sequence,
+                                  uint64_t grant_end_offset = kUnlimitedGrant) {
     auto& channels = servers[server_index].channels;
     const size_t count = channels.size();
     EXPECT_TRUE(simulation.run_until([&] { return channels.size() > count; }, 10s));
     RecordingChannel& channel = channels.at(count);
     request = take_message<OpenStream>(channel.messages);
-    channel.receiver->reply(StreamOpened{3, {.next_sequence = next_sequence}});
+    channel.receiver->reply(StreamOpened{
+        .generation = 3, .position = {.next_sequence = next_sequence}, .grant_end_offset = grant_end_offset});
     return channel;
   }
 
@@ -83,16 +85,32 @@ TEST_F(TapClientTest, ResendsFromRefusedChunkAfterDelay) {
   EXPECT_EQ(accepted, Sequences{1});
 }
 
-TEST_F(TapClientTest, RefusedRetriesSendNoData) {
-  RecordingChannel& channel = accept_stream(0, 0);
+TEST_F(TapClientTest, SendsOnlyGrantedChunksAndAsksOnlyOnceAllAreAccepted) {
+  RecordingChannel& channel = accept_stream(0, 0, 1);
+  EXPECT_EQ(take_sequences(channel), Sequences{0});
+  channel.receiver->reply(ChunksAccepted{1, kChunkBytes + 1});
+  EXPECT_EQ(take_sequences(channel), Sequences{1});
+  channel.receiver->reply(ChunksAccepted{2, 2 * kChunkBytes});
+  EXPECT_EQ(take_message<GrantRequest>(channel.messages).chunk.sequence, 2);
+  EXPECT_EQ(take_sequences(channel), Sequences{});
+  channel.receiver->reply(Grant{2 * kChunkBytes + 1});
+  EXPECT_EQ(take_sequences(channel), Sequences{2});
+  EXPECT_EQ(channel.data.size(), 3 * kChunkBytes);
+}
+
+TEST_F(TapClientTest, RefusedRetriesSendNoDataAndAGrantEndsTheDelay) {
+  RecordingChannel& channel = accept_stream(0, 0, 3 * kChunkBytes);
   take_sequences(channel);
   channel.data.clear();
   for (int attempt = 0; attempt < 10; ++attempt) {
     channel.receiver->reply(Busy{0, 50, "full"});
-    EXPECT_EQ(take_message<ChunkHeader>(channel.messages).chunk.sequence, 0);
+    EXPECT_EQ(take_message<GrantRequest>(channel.messages).chunk.sequence, 0);
   }
+  channel.receiver->reply(Busy{0, 60'000, "full"});
+  EXPECT_EQ(take_sequences(channel), Sequences{});
   EXPECT_TRUE(channel.data.empty());
-  EXPECT_EQ(take_sequences(channel, 200ms), (Sequences{1, 2}));
+  channel.receiver->reply(Grant{3 * kChunkBytes});
+  EXPECT_EQ(take_sequences(channel), (Sequences{0, 1, 2}));
   EXPECT_EQ(channel.data.size(), 3 * kChunkBytes);
 }
 

@@ -78,6 +78,9 @@ Bytes draw_tap_message(FuzzedDataProvider& input, MessageType type) {
     return encode(ChunkHeader{{draw_number(input), draw_number(input), draw_u32(), draw_u32(),
                                static_cast<int64_t>(draw_number(input)), draw_u32() == 1, draw_u32() == 1}});
   }
+  if (type == GrantRequest::kType) {
+    return encode(GrantRequest{{draw_number(input), draw_number(input), draw_u32()}, draw_number(input)});
+  }
   return Bytes(input.ConsumeIntegralInRange(1, 5));
 }
 

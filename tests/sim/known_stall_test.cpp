@@ -194,10 +194,10 @@ TEST(KnownIssue, SlowNodesCauseNoBusyReplyWhileCapacitySuffices) {
   expect_timing_dependent_failure([&] { EXPECT_EQ(busy_reply_count, 0); });
 }
 
-// The first fault only causes a busy reply. Without it, the controller logs the stream's lag after the second.
-TEST(StallTest, RecentlyRefusedHeavyStreamReportsItsSlowIngressNode) {
+// The first fault is an overload, which must not suppress the report of the second.
+TEST(StallTest, HeavyStreamReportsItsSlowIngressNodeAfterAnOverload) {
   testing::internal::CaptureStderr();
-  const bench::Report report = run_patched_scenario(R"({
+  run_patched_scenario(R"({
     "duration_s": 32, "drain_timeout_s": 60, "partition_count": 8, "warmup_s": 1,
     "stream_classes": [
       {"name": "small", "count": 10, "total_mbit_s": 1, "max_chunk_bytes": 128000, "flush_interval_ms": 1000},
@@ -208,9 +208,8 @@ TEST(StallTest, RecentlyRefusedHeavyStreamReportsItsSlowIngressNode) {
        "select": "first", "nodes_per_role": 4}},
       {"at_s": 20, "action": "set_port_rate", "rate_factor": 0.25, "target": {"roles": ["ingress"],
        "select": "busiest"}}]})",
-                                                    spdlog::level::info);
+                       spdlog::level::info);
   const bool has_lag_report = testing::internal::GetCapturedStderr().find(" lags at ") != std::string::npos;
-  ASSERT_GT(report["metrics"]["groups"]["elephant"]["busy_reply_count"], 0);
   EXPECT_TRUE(has_lag_report);
 }
 

@@ -29,9 +29,9 @@ TEST(SimulatedScenarioTest, BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFul
   for (auto& stream_class : scenario["stream_classes"]) {
     stream_class["total_mbit_s"] = 120;
   }
-  const auto get_unaffected_ratio = [&](const std::string& setting) -> double {
+  const auto get_unaffected_ratio = [&](const std::vector<std::string>& settings) -> double {
     return bench::create_report(
-        simulate_scenario(scenario.dump(), {setting}))["metrics"]["min_unaffected_throughput_ratio"];
+        simulate_scenario(scenario.dump(), settings))["metrics"]["min_unaffected_throughput_ratio"];
   };
   // One elephant chunk changes a run's ratio by this much.
   constexpr double kChunkRatio = 0.026;
@@ -39,10 +39,10 @@ TEST(SimulatedScenarioTest, BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFul
   double paced_sum = 0;
   double unpaced_sum = 0;
   for (int index = 0; index < kSeedCount; ++index) {
-    const double ratio = get_unaffected_ratio("recovery.pacing=true");
+    const double ratio = get_unaffected_ratio({});
     EXPECT_GE(ratio, 0.8) << "seed " << scenario["seed"];
     paced_sum += ratio;
-    unpaced_sum += get_unaffected_ratio("recovery.pacing=false");
+    unpaced_sum += get_unaffected_ratio({"recovery.pacing=false", "admission.enabled=false"});
     scenario["seed"] = scenario["seed"].get<int>() + 1;
   }
   constexpr double kMinMeanRatio = 0.95;

@@ -71,13 +71,13 @@ def test_busy_python_taps_share_one_map_request_in_two_seconds(start_cluster, mo
     request_times, start_time = [], time.monotonic()
     request_map, wait_for_reply = client._request_map, eagerpipe.tap._wait_for_reply
 
-    def reply_busy(link):
+    def reply_busy(link, expected_type):
         if len(request_times) >= 3:
             raise KeyboardInterrupt
         assert time.monotonic() < start_time + TIMEOUT_S, f"{len(request_times)} map requests"
         link.exchange_frames()
         link.inbox.append(Message(BUSY, pack("QI", 0, 50)))
-        return wait_for_reply(link)
+        return wait_for_reply(link, expected_type)
 
     def send_until_interrupted(tap):
         with pytest.raises(KeyboardInterrupt):

@@ -25,6 +25,8 @@ from .transport import DATA_TYPE, SILENCE_TIMEOUT_S, Address, Link, Service
 
 _OPEN_STREAM, _CHUNK_HEADER, _STREAM_OPENED, _CHUNKS_ACCEPTED, _BUSY, _STREAM_REFUSED = range(1, 7)
 _INPUT_MAPPING, _INPUT_MAPPING_LAYOUT = 8, "IIQQB"
+_GRANT_REQUEST, _GRANT = 9, 10
+_UNLIMITED_GRANT = (1 << 64) - 1
 _LATEST_GENERATION = 0xFFFFFFFF
 _CRC32_PAIR = 1
 _SUPERSEDED_CAUSE = 2
@@ -64,6 +66,8 @@ class Tap:
         self.position = Position()
         # It is ahead of `position` after a call whose chunk was accepted has raised an exception.
         self._accepted_position = Position()
+        # Chunks may start below this offset.
+        self._grant_end_offset = 0
         self._generations: list[Generation] = []
         # What this object has sent of the generation's head.
         self._head = b""
@@ -120,21 +124,28 @@ class Tap:
         whole_data = bytes(data)
         start, data, is_stored = self._remove_repeated_prefix(whole_data, is_last)
         end = start if is_stored else start.advance(data, is_last)
-        header = pack("QQIIq??Q", start.next_sequence, start.byte_count, len(data), 0, 0, is_last, False, end.checksum)
+        chunk = pack("QQIIq??", start.next_sequence, start.byte_count, len(data), 0, 0, is_last, False)
         mapping = self._extend_head(start.byte_count, data)
 
         def attempt(link: Link) -> bool:
+            if self._accepted_position != end and data and start.byte_count >= self._grant_end_offset:
+                link.send_item(_GRANT_REQUEST, chunk + pack("Q", len(data)))
+                if not (grant := _wait_for_reply(link, _GRANT)):
+                    return False
+                self._grant_end_offset = grant.read_number("Q")
             if self._accepted_position != end:
                 if mapping.first_packet_end > start.byte_count:
                     link.send_item(_INPUT_MAPPING, pack(_INPUT_MAPPING_LAYOUT, *mapping))
-                link.send_item(_CHUNK_HEADER, header)
+                link.send_item(_CHUNK_HEADER, chunk + pack("Q", end.checksum))
                 link.send_item(DATA_TYPE, data)
-                if accepted := _wait_for_reply(link):
+                if accepted := _wait_for_reply(link, _CHUNKS_ACCEPTED):
                     if (sequence := accepted.read_number("Q")) != end.next_sequence:
                         raise ConnectionError(
                             f"ingress has acknowledged {sequence} chunks instead of {end.next_sequence}"
                         )
-                    self._accepted_position = end
+                    self._accepted_position, self._grant_end_offset = end, _read_grant(accepted)
+                elif self._grant_end_offset != _UNLIMITED_GRANT:
+                    self._grant_end_offset = 0
             return self._accepted_position == end
 
         self._latest_call = _Call(whole_data, end)
@@ -260,7 +271,7 @@ class Tap:
         """Returns False after a busy reply."""
         self._send_open(link)
         try:
-            opened = _wait_for_reply(link)
+            opened = _wait_for_reply(link, _STREAM_OPENED)
         except _SupersededError:
             self._is_superseded = True
             raise
@@ -272,6 +283,7 @@ class Tap:
             if self._is_opened and position not in (self._accepted_position, self._latest_call.end):
                 raise Error(f"stream {self._name!r} was changed while the tap was disconnected")
             self._generations = _read_generations(opened)
+            self._grant_end_offset = _read_grant(opened)
             if not self._is_opened:
                 self._head = b""
                 self.position, self._latest_call = position, _Call(end=position)
@@ -291,7 +303,7 @@ class _FileTap(Tap):
         def check_aborts() -> None:
             try:
                 self._send_open(link := self._connect(), is_query=True)
-                opened = _wait_for_reply(link)
+                opened = _wait_for_reply(link, _STREAM_OPENED)
             finally:
                 self.disconnect()
             if opened:
@@ -369,6 +381,10 @@ def _read_generations(opened: Reader) -> list[Generation]:
     return generations
 
 
+def _read_grant(reply: Reader) -> int:
+    return _UNLIMITED_GRANT if reply.is_at_end() else reply.read_number("Q")
+
+
 def _check_refusal(reply_type: int, reader: Reader) -> None:
     if reply_type == _STREAM_REFUSED:
         cause, message = reader.read_number("B"), reader.read_string()
@@ -377,12 +393,19 @@ def _check_refusal(reply_type: int, reader: Reader) -> None:
         raise (_OutdatedGenerationError if cause == _SUPERSEDED_CAUSE else Error)(message)
 
 
-def _wait_for_reply(link: Link) -> Reader | None:
-    """Returns StreamOpened or ChunksAccepted; or None for Busy, after its delay."""
-    reply = link.wait_for_message(link.silence_timeout_s + _REPLY_MARGIN_S)
-    reader = Reader(reply.body)
-    _check_refusal(reply.type, reader)
-    if reply.type == _BUSY:
-        time.sleep(reader.read_numbers("QI")[1] / 1000)
-        return None
-    return reader
+def _wait_for_reply(link: Link, expected_type: int) -> Reader | None:
+    """Returns None for Busy, after its delay, unless the expected reply follows within that."""
+    while True:
+        reply = link.wait_for_message(link.silence_timeout_s + _REPLY_MARGIN_S)
+        reader = Reader(reply.body)
+        _check_refusal(reply.type, reader)
+        if reply.type == _BUSY:
+            retry_time = time.monotonic() + reader.read_numbers("QI")[1] / 1000
+            while not link.inbox and (delay_s := retry_time - time.monotonic()) > 0:
+                Link.wait_for_sockets([link], min(delay_s, _KEEPALIVE_INTERVAL_S))
+                link.exchange_frames()
+            if not link.inbox:
+                return None
+        # A repeated request that has crossed its Grant gets another.
+        elif reply.type != _GRANT or expected_type == _GRANT:
+            return reader

@@ -1,0 +1,150 @@
+#include "ingress/stream_grant.h"
+
+#include <algorithm>
+
+#include "ingress/admission.h"
+
+namespace eagerpipe {
+namespace {
+
+/// A stream may send what it sends in this time without asking, and at least the second value.
+constexpr Duration kStandingTime = 500ms;
+constexpr uint64_t kMinStandingBytes = 16U << 10;
+/// Bounds a tap's claim, so that the sum over a tenant's streams cannot overflow.
+constexpr uint64_t kMaxBacklogBytes = uint64_t{1} << 36;
+
+}  // namespace
+
+StreamGrant::StreamGrant(Admission& admission, IngressStream& stream, Handler& handler)
+    : Waiter(admission.get_queue()),
+      admission_(admission),
+      stream_(stream),
+      handler_(handler),
+      paced_time_(stream.get_context().loop.get_time()) {
+  end_offset_ = stream.get_log().get_appended_position().byte_count;
+  if (!must_queue(0)) {
+    extend(end_offset_, compute_standing_bytes());
+  }
+}
+
+bool StreamGrant::request(const ChunkInfo& chunk, uint64_t backlog_bytes) {
+  const TimePoint now = stream_.get_context().loop.get_time();
+  if (covers(chunk) || is_waiting()) {
+    return covers(chunk);
+  }
+  request_ = {chunk.byte_count, std::clamp<uint64_t>(backlog_bytes, chunk.byte_count, kMaxBacklogBytes),
+              &stream_.get_tenant_usage().requested_bytes};
+  request_offset_ = chunk.offset;
+  backlog_end_offset_ = chunk.offset + request_.backlog_bytes;
+  is_in_request_ = true;
+  const bool is_granted = try_grant();
+  is_in_request_ = false;
+  if (!is_granted && !WaitListHook<SilentWaitTag>::is_linked()) {
+    request_time_ = now;
+    admission_.begin_silent_wait(*this);
+  }
+  return is_granted;
+}
+
+bool StreamGrant::try_grant() {
+  const TimePoint now = stream_.get_context().loop.get_time();
+  if (request_offset_ >= get_result_window_end()) {
+    stream_.get_result_window().activate(now);
+  } else if (must_queue(request_.chunk_bytes)) {
+    admission_.get_queue().push(*this, request_, now);
+    admission_.get_queue().serve_waiters(now);
+  } else {
+    on_turn(compute_standing_bytes());
+  }
+  return request_.chunk_bytes == 0;
+}
+
+void StreamGrant::on_turn(uint64_t byte_count) {
+  extend(request_offset_, byte_count);
+  // The ResultWindow may have narrowed during the wait for this turn.
+  end_offset_ = std::max(end_offset_, request_offset_ + 1);
+  end_request();
+  if (!is_in_request_) {
+    handler_.on_granted();
+  }
+}
+
+void StreamGrant::end_request() {
+  request_ = {};
+  stop_waiting();
+  WaitListHook<SilentWaitTag>::unlink();
+}
+
+bool StreamGrant::renew(const ChunkInfo& chunk) {
+  end_request();
+  const TimePoint now = stream_.get_context().loop.get_time();
+  const uint64_t chunk_end_offset = chunk.offset + chunk.byte_count;
+  const bool is_queued = chunk.sequence > stream_.get_log().get_accepted_position().next_sequence ||
+                         chunk_end_offset < backlog_end_offset_;
+  paced_time_ = is_queued ? paced_time_ : now;
+  admission_.record_chunk(stream_, chunk, is_queued);
+  const bool is_excess = must_queue(chunk.byte_count);
+  if (!is_excess) {
+    extend(chunk_end_offset, compute_standing_bytes());
+    if (now - paced_time_ > kStandingTime) {
+      admission_.record_catch_up();
+    }
+  }
+  // This follows the grant, so a stream whose chunks are rare gets only one ahead.
+  byte_rate_.add(chunk.byte_count, now);
+  // The charge lasts until this chunk is accepted.
+  end_offset_ = std::max(end_offset_, chunk_end_offset);
+  return is_excess;
+}
+
+void StreamGrant::extend(uint64_t offset, uint64_t byte_count) {
+  const uint64_t next_offset = stream_.get_log().get_appended_position().byte_count;
+  if (next_offset >= revoked_offset_) {
+    byte_count = std::min(byte_count, next_offset - revoked_offset_);
+  }
+  end_offset_ = std::max(end_offset_, std::min(offset + byte_count, get_result_window_end()));
+}
+
+void StreamGrant::revoke(uint64_t offset) {
+  end_offset_ = revoked_offset_ = offset;
+  end_request();
+  handle_commit();
+}
+
+void StreamGrant::handle_commit() {
+  if (get_charged_bytes() > 0) {
+    const uint64_t accepted_bytes = stream_.get_log().get_accepted_position().byte_count;
+    limit_charge(end_offset_ - std::min(end_offset_, accepted_bytes));
+    admission_.get_queue().serve_waiters(stream_.get_context().loop.get_time());
+  }
+}
+
+void StreamGrant::handle_result() {
+  if (request_.chunk_bytes > 0 && !is_waiting()) {
+    try_grant();
+  }
+}
+
+uint64_t StreamGrant::compute_standing_bytes() const {
+  const double byte_rate = byte_rate_.get_rate(stream_.get_context().loop.get_time());
+  return static_cast<uint64_t>(byte_rate * to_seconds(kStandingTime)) + kMinStandingBytes;
+}
+
+bool StreamGrant::must_queue(uint64_t byte_count) const {
+  if (!admission_.is_ingress_short()) {
+    return false;
+  }
+  const bool has_lasting_backlog =
+      stream_.get_rate().get_arrival_time() - paced_time_ > Admission::kMaxEstablishedDelay;
+  return has_lasting_backlog || !admission_.is_established(stream_, byte_count);
+}
+
+uint64_t StreamGrant::get_result_window_end() const {
+  const TimePoint now = stream_.get_context().loop.get_time();
+  const ResultWindow& window = stream_.get_result_window();
+  return window.is_active(now) ? stream_.get_log().get_appended_position().byte_count - stream_.get_backlog_bytes() +
+                                     window.get_bytes(now)
+                               : UINT64_MAX;
+}
+
+}  // namespace eagerpipe
