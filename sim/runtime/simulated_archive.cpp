@@ -12,8 +12,8 @@ class SimulatedArchiveFiles final : public ArchiveFiles {
  public:
   SimulatedArchiveFiles(EventLoop& loop, DiskImage& image) : loop_(loop), image_(image) {}
 
-  std::vector<FileStatus> list_files() override {
-    std::vector<FileStatus> files;
+  std::vector<ArchiveFileStatus> list_files() override {
+    std::vector<ArchiveFileStatus> files;
     files.reserve(image_.archive_files.size());
     for (const auto& [name, file] : image_.archive_files) {
       files.push_back(get_status(name));
@@ -21,7 +21,7 @@ class SimulatedArchiveFiles final : public ArchiveFiles {
     return files;
   }
 
-  FileStatus get_status(const std::string& name) override {
+  ArchiveFileStatus get_status(const std::string& name) override {
     const size_t size = get_bytes(name).size();
     return {name, size, parse_log_file(name) ? loop_.get_wall_time_s() : image_.archive_files.at(name).time_s};
   }

@@ -28,8 +28,8 @@ class ArchiveDirectory final : public ArchiveFiles {
     create_durable_directory((directory_ / kArchivePrefix).parent_path());
   }
 
-  std::vector<FileStatus> list_files() override {
-    std::vector<FileStatus> files;
+  std::vector<ArchiveFileStatus> list_files() override {
+    std::vector<ArchiveFileStatus> files;
     std::error_code error;
     for (std::filesystem::directory_iterator item(directory_ / kArchivePrefix, error), end; item != end;
          item.increment(error)) {
@@ -40,7 +40,7 @@ class ArchiveDirectory final : public ArchiveFiles {
     return files;
   }
 
-  FileStatus get_status(const std::string& name) override {
+  ArchiveFileStatus get_status(const std::string& name) override {
     struct stat status {};
     check(stat((directory_ / name).c_str(), &status) == 0, "examine", name);
     return {name, static_cast<uint64_t>(status.st_size), status.st_mtime};

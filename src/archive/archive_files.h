@@ -16,7 +16,7 @@ class EventLoop;
 /// The archive's directory within that of its shard's log, so that a rename stays within one file system.
 inline constexpr std::string_view kArchivePrefix = "archive/";
 
-struct FileStatus {
+struct ArchiveFileStatus {
   std::string name;
   uint64_t size = 0;
   /// Of the last write, in seconds since 1970.
@@ -35,8 +35,8 @@ class ArchiveFiles {
   virtual ~ArchiveFiles() = default;
 
   /// The files that start with kArchivePrefix.
-  virtual std::vector<FileStatus> list_files() = 0;
-  virtual FileStatus get_status(const std::string& name) = 0;
+  virtual std::vector<ArchiveFileStatus> list_files() = 0;
+  virtual ArchiveFileStatus get_status(const std::string& name) = 0;
   virtual uint64_t get_free_bytes() = 0;
   /// Fills each destination, or throws. The ranges are in increasing order.
   virtual void read(const std::string& name, std::span<const FileRead> reads) = 0;

@@ -90,7 +90,7 @@ void ArchiveStore::try_change(absl::FunctionRef<void()> change) {
 }
 
 void ArchiveStore::load_files() {
-  const std::vector<FileStatus> files = files_.list_files();
+  const std::vector<ArchiveFileStatus> files = files_.list_files();
   is_loaded_ = true;
   ring_.load(files);
   index_.load(files);
@@ -226,7 +226,7 @@ bool ArchiveStore::is_over_limit() const {
 }
 
 bool ArchiveStore::expire_oldest_file(int64_t time_s) {
-  const FileStatus* oldest = ring_.find_oldest_file();
+  const ArchiveFileStatus* oldest = ring_.find_oldest_file();
   if (oldest == nullptr || !(is_expired(oldest->time_s, time_s) || is_over_limit())) {
     return false;
   }

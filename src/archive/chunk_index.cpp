@@ -44,17 +44,17 @@ void append_span(std::vector<ChunkSpan>& spans, const ChunkSpan& span, bool is_s
 
 }  // namespace
 
-void ChunkIndex::load(const std::vector<FileStatus>& files) {
-  std::map<uint64_t, FileStatus> indexes;
-  std::map<uint64_t, FileStatus> journals;
-  const auto load_file = [](const FileStatus& file, absl::FunctionRef<void()> load) {
+void ChunkIndex::load(const std::vector<ArchiveFileStatus>& files) {
+  std::map<uint64_t, ArchiveFileStatus> indexes;
+  std::map<uint64_t, ArchiveFileStatus> journals;
+  const auto load_file = [](const ArchiveFileStatus& file, absl::FunctionRef<void()> load) {
     try {
       load();
     } catch (const std::runtime_error& error) {
       spdlog::error("the packets that {} lists cannot be found: {}", file.name, error.what());
     }
   };
-  for (const FileStatus& file : files) {
+  for (const ArchiveFileStatus& file : files) {
     const uint64_t number = parse_file_number(file.name);
     if (file.name == format_index_name(number)) {
       indexes[number] = file;
@@ -87,7 +87,7 @@ void ChunkIndex::load(const std::vector<FileStatus>& files) {
   }
 }
 
-void ChunkIndex::load_index_file(uint64_t number, const FileStatus& file) {
+void ChunkIndex::load_index_file(uint64_t number, const ArchiveFileStatus& file) {
   const uint64_t end_offset = file.size - std::min<uint64_t>(file.size, sizeof(uint64_t));
   const auto offset = std::min(end_offset, read_object<uint64_t>(files_.read_range(file.name, end_offset, 8)));
   auto directory = decode_block<IndexDirectory>(files_.read_range(file.name, offset, end_offset - offset));
@@ -96,7 +96,7 @@ void ChunkIndex::load_index_file(uint64_t number, const FileStatus& file) {
   insert_directory(number, file.size, std::move(directory));
 }
 
-void ChunkIndex::load_journal(const FileStatus& file) {
+void ChunkIndex::load_journal(const ArchiveFileStatus& file) {
   const Bytes bytes = files_.read_range(file.name, 0, file.size);
   ByteView rest = bytes;
   while (const std::optional<ByteView> body = take_block(rest)) {

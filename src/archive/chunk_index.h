@@ -28,7 +28,7 @@ class ChunkIndex {
   explicit ChunkIndex(ArchiveFiles& files) : files_(files) {}
 
   /// Loads its own among `files`. A damaged one is logged and left out.
-  void load(const std::vector<FileStatus>& files);
+  void load(const std::vector<ArchiveFileStatus>& files);
   const IndexedPosition& get_indexed_position() const { return indexed_position_; }
 
   /// Queries see the chunks at once. If the write throws Error, the next call repeats it.
@@ -63,8 +63,8 @@ class ChunkIndex {
     int64_t expiry_time_s = 0;
   };
 
-  void load_index_file(uint64_t number, const FileStatus& file);
-  void load_journal(const FileStatus& file);
+  void load_index_file(uint64_t number, const ArchiveFileStatus& file);
+  void load_journal(const ArchiveFileStatus& file);
   void insert_chunks(std::vector<StreamChunk> chunks);
   /// The caller holds the mutex.
   void insert_directory(uint64_t number, uint64_t file_bytes, IndexDirectory directory);

@@ -14,9 +14,9 @@ std::string SegmentRing::format_name(uint64_t number, uint64_t segment_id, uint6
   return fmt::format("{}packets-{:010}-{}-{}", kArchivePrefix, number, segment_id, sequence);
 }
 
-void SegmentRing::load(const std::vector<FileStatus>& files) {
+void SegmentRing::load(const std::vector<ArchiveFileStatus>& files) {
   std::map<uint64_t, RingFile> sorted_files;
-  for (const FileStatus& status : files) {
+  for (const ArchiveFileStatus& status : files) {
     const std::vector<std::string> fields = absl::StrSplit(status.name, '-');
     uint64_t number = 0;
     RingFile file{.status = status};

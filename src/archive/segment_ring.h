@@ -19,7 +19,7 @@ class SegmentRing {
   explicit SegmentRing(ArchiveFiles& files) : files_(files) {}
 
   /// Takes its own among `files`.
-  void load(const std::vector<FileStatus>& files);
+  void load(const std::vector<ArchiveFileStatus>& files);
 
   void add_log_segment(const SegmentIdentity& segment);
   /// The log uses the file again.
@@ -35,7 +35,7 @@ class SegmentRing {
   bool recycle_oldest_file(const SegmentIdentity& segment);
 
   /// Null if the ring is empty.
-  const FileStatus* find_oldest_file() const { return ring_.empty() ? nullptr : &ring_.front().status; }
+  const ArchiveFileStatus* find_oldest_file() const { return ring_.empty() ? nullptr : &ring_.front().status; }
   uint64_t get_file_bytes() const { return file_bytes_; }
   size_t get_file_count() const { return ring_.size(); }
 
@@ -47,7 +47,7 @@ class SegmentRing {
     uint64_t segment_id = 0;
     /// In the log; kImportedSequence for a file that was no segment.
     uint64_t sequence = 0;
-    FileStatus status;
+    ArchiveFileStatus status;
   };
 
   static constexpr uint64_t kImportedSequence = UINT64_MAX;
