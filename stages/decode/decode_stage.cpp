@@ -55,7 +55,10 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     }
   }
 
-  void begin_chunk(const ChunkInfo& /*chunk*/, StageOutput& /*output*/) override { position_.reset(); }
+  void begin_chunk(const ChunkInfo& /*chunk*/, StageOutput& /*output*/) override {
+    position_.reset();
+    mirror_filter_.prefetch_state();
+  }
 
   size_t process(ByteView input, StageOutput& output) override {
     return resume_payload(output) ? RecordProcessor::process(input, output) : 0;
@@ -96,6 +99,10 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   }
 
   void write_snapshot(Bytes& snapshot) const override {
+    for (const FlowDecoder& flow : flows_) {
+      flow.prefetch_analyzer();
+    }
+    snapshot.reserve(snapshot.size() + get_state_bytes());
     ByteWriter writer(snapshot);
     writer(kSnapshotVersion, last_payload_ns_);
     mirror_filter_.save_state(writer);

@@ -178,6 +178,16 @@ void FlowDecoder::complete_record(DecodedFlowRecord& record, LargeSizes& sizes) 
   }
 }
 
+void FlowDecoder::prefetch_analyzer() const {
+  visit_analyzer([](const auto& analyzer) {
+    for (size_t offset = 0; offset < sizeof analyzer; offset += 64) {
+      __builtin_prefetch(reinterpret_cast<const char*>(&analyzer) + offset);
+    }
+    // Otherwise GCC removes the call of a function that only prefetches.
+    asm volatile("");
+  });
+}
+
 void FlowDecoder::save(ByteWriter& writer, uint8_t version) const {
   writer(has_flow());
   if (has_flow()) {

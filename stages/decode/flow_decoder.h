@@ -60,6 +60,8 @@ class FlowDecoder {
   /// The analyzer and its buffers.
   size_t get_buffered_bytes() const;
 
+  /// Starts loading what `save` reads.
+  void prefetch_analyzer() const;
   void save(ByteWriter& writer, uint8_t version) const;
   void load(ByteReader& reader, uint8_t version);
 

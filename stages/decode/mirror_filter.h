@@ -33,6 +33,12 @@ class MirrorFilter {
   /// Returns whether a copy of `datagram` just had this event.
   bool filter_udp_event(EventRecord& event, ByteView fields, const Datagram& datagram, int64_t stream_time_ns);
 
+  /// Starts loading what get_state_bytes reads, and each event first.
+  void prefetch_state() const {
+    for (size_t offset = 0; state_ && offset < sizeof(State); offset += 64) {
+      __builtin_prefetch(reinterpret_cast<const char*>(state_.get()) + offset);
+    }
+  }
   size_t get_state_bytes() const;
   void save_state(ByteWriter& writer) const;
   void load_state(ByteReader& reader, uint8_t version, int64_t stream_time_ns);

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdlib>
+#include <numeric>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -108,15 +111,9 @@ class ExpiringTable {
 
   void save(ByteWriter& writer) const {
     writer(last_sweep_s_, call_count_, static_cast<uint32_t>(entries_.size()));
-    std::vector<std::pair<uint64_t, const Entry*>> sorted;
-    sorted.reserve(entries_.size());
-    for (const auto& [key, entry] : entries_) {
-      sorted.emplace_back(key, &entry);
-    }
-    std::ranges::sort(sorted, {}, [](const auto& pair) { return pair.first; });
-    for (const auto& [key, entry] : sorted) {
-      writer.write(&key, sizeof key);
-      writer.write(entry, sizeof *entry);
+    if (!entries_.empty()) {
+      const std::vector<StoredEntry> sorted = sort_entries();
+      writer.write(sorted.data(), sorted.size() * sizeof(StoredEntry));
     }
   }
 
@@ -144,11 +141,41 @@ class ExpiringTable {
   static constexpr uint32_t kMinJumpS = 2 * kSweepIntervalS;
   static constexpr size_t kMaxSweptEntriesPerCall = 64;
 
+  /// As in a snapshot. A 64-bit key would add padding.
+  struct StoredEntry {
+    std::array<uint32_t, 2> key_words;
+    Entry entry;
+
+    uint64_t get_key() const { return std::bit_cast<uint64_t>(key_words); }
+  };
+  static_assert(sizeof(StoredEntry) == kEntryBytes);
+
   struct Candidate {
     /// The start time, and the high half of the key.
     uint64_t rank;
     typename absl::flat_hash_map<uint64_t, Entry>::iterator position;
   };
+
+  /// Keys are hashes, so their highest bits distribute them to buckets of one or two.
+  std::vector<StoredEntry> sort_entries() const {
+    const int bit_count = std::bit_width(entries_.size());
+    std::vector<uint32_t> offsets((size_t{1} << bit_count) + 1);
+    for (const auto& [key, entry] : entries_) {
+      ++offsets[key >> (64 - bit_count)];
+    }
+    std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+    std::vector<StoredEntry> sorted(entries_.size());
+    for (const auto& [key, entry] : entries_) {
+      sorted[--offsets[key >> (64 - bit_count)]] = {std::bit_cast<std::array<uint32_t, 2>>(key), entry};
+    }
+    for (size_t bucket = 0; bucket + 1 < offsets.size(); ++bucket) {
+      if (offsets[bucket + 1] - offsets[bucket] > 1) {
+        std::ranges::sort(sorted.begin() + offsets[bucket], sorted.begin() + offsets[bucket + 1], {},
+                          &StoredEntry::get_key);
+      }
+    }
+    return sorted;
+  }
 
   void evict_oldest(size_t count, std::vector<Candidate>& candidates) {
     const auto end = candidates.begin() + static_cast<ptrdiff_t>(count);

@@ -37,6 +37,7 @@ class FeatureProcessor final : public RecordProcessor<FeatureProcessor> {
   }
 
   void write_snapshot(Bytes& snapshot) const override {
+    snapshot.reserve(snapshot.size() + get_state_bytes());
     ByteWriter writer(snapshot);
     writer(kSnapshotVersion);
     hosts_.save_state(writer);

@@ -106,6 +106,15 @@ struct Flow : FlowFields {
   }
 }
 
+[[gnu::always_inline]] inline void prefetch_extension(const Flow& flow) {
+  if (flow.extension) {
+#pragma GCC unroll 4
+    for (size_t offset = 0; offset < sizeof(FlowExtension); offset += 64) {
+      __builtin_prefetch(reinterpret_cast<const char*>(flow.extension.get()) + offset);
+    }
+  }
+}
+
 inline Direction get_opposite(Direction direction) {
   return direction == kToServer ? kToClient : kToServer;
 }

@@ -67,12 +67,8 @@ class FlowTable {
     }
   }
   [[gnu::always_inline]] void prefetch_extension(HashedKey key) const {
-    if (const auto position = groups_.find(key); position != groups_.end() && (*position)->extension) {
-      const auto* const start = reinterpret_cast<const char*>((*position)->extension.get());
-#pragma GCC unroll 4
-      for (size_t offset = 0; offset < sizeof(FlowExtension); offset += 64) {
-        __builtin_prefetch(start + offset);
-      }
+    if (const auto position = groups_.find(key); position != groups_.end()) {
+      eagerpipe::prefetch_extension(**position);
     }
   }
 

@@ -670,11 +670,15 @@ void FlowTracker::fire_timer() {
 }
 
 void FlowTracker::save(ByteWriter& writer) const {
-  constexpr size_t kPrefetchDistance = 4;
+  constexpr size_t kPrefetchDistance = 6;
+  for (const Timer& timer : std::span(timers_).first(std::min(timers_.size(), kPrefetchDistance))) {
+    prefetch_flow(*timer.flow);
+  }
   context_.get_hasher().flush(&context_);
   writer(started_flow_count_, timer_count_, free_indexes_, static_cast<uint32_t>(timers_.size()));
   for (size_t index = 0; index < timers_.size(); ++index) {
     prefetch_flow(*timers_[std::min(index + kPrefetchDistance, timers_.size() - 1)].flow);
+    prefetch_extension(*timers_[std::min(index + kPrefetchDistance / 2, timers_.size() - 1)].flow);
     const Timer& timer = timers_[index];
     const std::array<uint64_t, 2> order{timer.clock_ns, timer.serial_number};
     writer.write(&order, sizeof order);
