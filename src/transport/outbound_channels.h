@@ -71,6 +71,11 @@ class OutboundChannels {
   bool has_full_batch() const;
   /// When the channel whose turn it is started to wait, or now.
   TimePoint get_oldest_queue_time() const;
+  /// It holds no output, and no channel waits for room.
+  bool is_idle() const {
+    return get_held_bytes() == 0 && room_requests_.peek(TrafficClass::kLive) == nullptr &&
+           room_requests_.peek(TrafficClass::kExcess) == nullptr;
+  }
   /// Unacknowledged frames will soon keep the channels from writing.
   bool is_memory_low() const;
   /// Schedules the handlers of the channels that wait for the output reserve, if it has room.

@@ -404,6 +404,7 @@ bool PeerLink::delay_flush(Duration interval) {
 }
 
 void PeerLink::flush_or_delay() {
+  dormancy_end_time_ = {};
   prefetch();
   const Duration interval = get_batch_interval();
   sender_.set_batch_interval(interval);
@@ -420,6 +421,7 @@ void PeerLink::flush_or_delay() {
 }
 
 void PeerLink::flush() {
+  dormancy_end_time_ = {};
   if (state_ == State::kClosed) {
     return control_.clear();
   }
@@ -547,8 +549,12 @@ bool PeerLink::tick(Duration elapsed) {
   if (is_status_due_ || sender_.has_backlog()) {
     flush_task_.schedule();
   }
-  return state_ != State::kOpen || is_awaiting_answer() || credit_.is_waiting() || sender_.has_backlog() ||
+  const bool is_busy = state_ != State::kOpen || is_awaiting_answer() || credit_.is_waiting() || sender_.has_backlog() ||
          receiver_.get_kept_data_bytes() > 0;
+  if (is_accepted() && get_ping_backoff() > 0s && !is_busy && outbound_.is_idle()) {
+    dormancy_end_time_ = compute_ping_time();
+  }
+  return is_busy;
 }
 
 void PeerLink::close(LinkError error) {

@@ -34,6 +34,8 @@ class PeerLink final : private ConnectionHandler {
 
   /// Sends what is delayed and checks timeouts. Returns whether it needs the next tick soon.
   bool tick(Duration elapsed);
+  /// Whether a tick would have nothing to do.
+  bool is_dormant(TimePoint now) const { return now < dormancy_end_time_; }
   /// Continues what waited for the pool.
   void serve_waiting();
   void flush();
@@ -99,6 +101,9 @@ class PeerLink final : private ConnectionHandler {
   void tick_path(Path& path, Duration elapsed);
   void withdraw_stalled_frames(Duration min_wait_duration);
   void review_path_balance();
+  /// Lengthens the time between the pings of a reader's link that has had no messages for long.
+  Duration get_ping_backoff() const;
+  TimePoint compute_ping_time() const;
   void check_liveness(Duration elapsed);
   void record_data_bytes(size_t bytes);
   void record_input(Path& path);
@@ -112,6 +117,8 @@ class PeerLink final : private ConnectionHandler {
   bool has_spare_path() const;
   bool is_awaiting_answer() const;
 
+  /// The next ping of an idle reader's link. Any input or output clears it.
+  TimePoint dormancy_end_time_;
   ShardContext& context_;
   /// On the connecting side, the template of each connection's Hello.
   Hello hello_;

@@ -7,6 +7,10 @@
 namespace eagerpipe::transport {
 namespace {
 
+/// Thousands of readers can wait for results that do not come, and their pings would take most of a sink's time. With
+/// the longest backoff, a reader without a map still leaves a silent sink within P3's limit (journal/idle-readers.md).
+constexpr Duration kPingBackoffDelay = 10s;
+constexpr Duration kMaxPingBackoff = 5s;
 /// A path is stalled when an answer is this much later than its round trip. It includes the acknowledgment delay.
 constexpr Duration kStallTimeout = 2 * kTickInterval - 5ms;
 /// A ping that is answered this soon after its round trip shows that the peer is running.
@@ -45,6 +49,7 @@ void PeerLink::record_input(Path& path) {
   const TimePoint now = context_.loop.get_time();
   timeouts_.record_answer_delay(std::max(silence_duration_, now - path.partial_input_time.value_or(now)));
   last_receive_time_ = now;
+  dormancy_end_time_ = {};
   has_heard_peer_ = true;
   path.partial_input_time.reset();
   if (!path.is_established()) {
@@ -366,6 +371,22 @@ void PeerLink::review_path_balance() {
   }
 }
 
+Duration PeerLink::get_ping_backoff() const {
+  return hello_.service != Service::kConsumer || input_time_ == TimePoint()
+             ? 0s
+             : std::clamp<Duration>(last_receive_time_ - input_time_ - kPingBackoffDelay, 0s, kMaxPingBackoff);
+}
+
+TimePoint PeerLink::compute_ping_time() const {
+  // Only the connecting side can open another path, so it must notice a dead one before the other side gives up.
+  // A grant can be lost with its path, so a link without credit asks sooner.
+  const Duration link_timeout = context_.settings.link_timeout;
+  const Duration idle_limit = sender_.is_out_of_credit()
+                                  ? kStallTimeout
+                                  : (opener_ ? link_timeout * 2 / 5 : link_timeout) + get_ping_backoff();
+  return last_receive_time_ + idle_limit + std::min(timeouts_.get_answer_delay(), kMaxStallExtension);
+}
+
 void PeerLink::check_liveness(Duration elapsed) {
   const Duration timeout = state_ == State::kClosing ? timeouts_.get_progress_timeout(1)
                                                      : timeouts_.get_silence_timeout(!sender_.has_round_trip());
@@ -388,13 +409,7 @@ void PeerLink::check_liveness(Duration elapsed) {
   if (opener_ && timeouts_.is_adaptive() && state_ < State::kClosing) {
     replace_silent_connection();
   }
-  // Only the connecting side can open another path, so it must notice a dead one before the other side gives up.
-  // A grant can be lost with its path, so a link without credit asks sooner.
-  const Duration link_timeout = context_.settings.link_timeout;
-  const Duration idle_limit =
-      sender_.is_out_of_credit() ? kStallTimeout : (opener_ ? link_timeout * 2 / 5 : link_timeout);
-  if (context_.loop.get_time() - last_receive_time_ >=
-      idle_limit + std::min(timeouts_.get_answer_delay(), kMaxStallExtension)) {
+  if (context_.loop.get_time() >= compute_ping_time()) {
     if (Path* path = sender_.select_control_path()) {
       ping(*path);
     }

@@ -129,7 +129,7 @@ class Transport::Implementation {
     handshakes.tick(elapsed);
     bool is_busy = handshakes.get_connection_count() > 0;
     for (const auto& link : links) {
-      is_busy = link->tick(elapsed) || is_busy;
+      is_busy = (!link->is_dormant(now) && link->tick(elapsed)) || is_busy;
     }
     if (is_busy || !links.empty()) {
       context.request_tick(is_busy ? kTickInterval : kIdleTickInterval);
