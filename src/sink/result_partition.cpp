@@ -288,7 +288,8 @@ void ResultPartition::describe_deleted_stream(const std::string& tenant, const s
   std::vector<const SinkStream*> generations;
   std::pair<uint32_t, uint64_t> latest_position;
   deletion.is_stream_deleted = true;
-  for (const auto& [stream_id, stream] : streams_.get_streams()) {
+  for (const auto& [stream_id, pointer] : streams_.get_streams()) {
+    const SinkStream& stream = *pointer;
     if (stream.info.name != name || (!tenant.empty() && stream.info.tenant != tenant)) {
       continue;
     }

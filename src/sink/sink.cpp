@@ -382,14 +382,18 @@ nlohmann::json Sink::describe_status() const {
       stored_stream_count += partition->get_streams().get_count();
     }
   }
+  absl::flat_hash_map<uint64_t, std::vector<std::pair<const std::string*, uint64_t>>> counts_by_consumer;
+  for (const auto& [tenant, counts] : unread_bytes) {
+    for (const auto& [consumer_id, byte_count] : counts) {
+      counts_by_consumer[consumer_id].emplace_back(&tenant, byte_count);
+    }
+  }
   nlohmann::json consumers = nlohmann::json::array();
   std::map<std::string, std::map<std::string, uint64_t>> unread_bytes_by_name;
   for (const ConsumerInfo& consumer : context_.map.get().consumers) {
     uint64_t total_bytes = 0;
-    for (const auto& [tenant, counts] : unread_bytes) {
-      if (const auto count = counts.find(consumer.id); count != counts.end()) {
-        total_bytes += unread_bytes_by_name[tenant][consumer.name] = count->second;
-      }
+    for (const auto& [tenant, byte_count] : counts_by_consumer[consumer.id]) {
+      total_bytes += unread_bytes_by_name[*tenant][consumer.name] = byte_count;
     }
     consumers.push_back({{"name", consumer.name}, {"unread_bytes", total_bytes}});
   }

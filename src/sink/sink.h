@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "routing/link_cache.h"
@@ -111,7 +112,7 @@ class Sink final : public Role, LogHandler {
   WaitList<SinkRoute> waiting_routes_;
   WaitList<SinkRoute> reporting_routes_;
   uint64_t next_id_ = 0;
-  std::map<uint64_t, std::unique_ptr<SinkRoute>> routes_;
+  absl::btree_map<uint64_t, std::unique_ptr<SinkRoute>> routes_;
   SubscriptionIndex subscriptions_{accounts_, partitions_.size()};
 
   MapView::Subscription map_subscription_;

@@ -1,6 +1,7 @@
 #include "sink/stream_table.h"
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 namespace eagerpipe {
@@ -46,7 +47,8 @@ void StreamTable::load_fence_entry(const EntryView& entry) {
 }
 
 void StreamTable::complete_loading() {
-  for (auto& [stream_id, stream] : streams_) {
+  for (const auto& [stream_id, pointer] : streams_) {
+    SinkStream& stream = *pointer;
     stream.expected = stream.expected.value_or(stream.committed);
     // Version 0.1.0, whose entries have no revision, released streams without a fence.
     stream.is_unreleased |=
@@ -64,12 +66,15 @@ void StreamTable::close() {
 
 SinkStream* StreamTable::find_stream(uint64_t stream_id) {
   const auto stream = streams_.find(stream_id);
-  return stream == streams_.end() ? nullptr : &stream->second;
+  return stream == streams_.end() ? nullptr : stream->second.get();
 }
 
 SinkStream& StreamTable::get_stream(uint64_t stream_id, const StreamInfo& info) {
   const auto [position, is_new] = streams_.try_emplace(stream_id);
-  SinkStream& stream = position->second;
+  if (is_new) {
+    position->second = std::make_unique<SinkStream>();
+  }
+  SinkStream& stream = *position->second;
   if (is_new) {
     stream.id = stream_id;
     stream.info = info;
@@ -101,7 +106,7 @@ StreamEpoch StreamTable::find_known_creation_epoch(const FinishedStreams& finish
   for (const UnfinishedStream& stream : unfinished) {
     const auto known = streams_.find(stream.id);
     // A failover forgets a stream that has no entry yet.
-    if (known == streams_.end() || known->second.entry_index == 0) {
+    if (known == streams_.end() || known->second->entry_index == 0) {
       return stream.creation_epoch;
     }
   }
@@ -173,7 +178,7 @@ std::vector<uint64_t> StreamTable::take_unrouted_streams(size_t max_count) {
   unrouted_scan_time_ = log_.get_time() + kScanInterval;
   auto position = streams_.lower_bound(unrouted_scan_id_);
   for (; position != streams_.end() && stream_ids.size() < max_count; ++position) {
-    if (position->second.route == nullptr && !position->second.is_ended) {
+    if (position->second->route == nullptr && !position->second->is_ended) {
       stream_ids.push_back(position->first);
     }
   }

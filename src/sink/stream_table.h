@@ -1,9 +1,12 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <memory>
 #include <string>
 #include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "sink/result_gaps.h"
 #include "sink/sink_stream.h"
@@ -13,6 +16,9 @@ namespace eagerpipe {
 /// The streams that a sink partition remembers, and the fence that lets it forget the finished ones.
 class StreamTable {
  public:
+  /// By identifier.
+  using Streams = absl::btree_map<uint64_t, std::unique_ptr<SinkStream>>;
+
   StreamTable(const PartitionLog& log, TenantAccounts& accounts, ResultGaps& gaps)
       : log_(log), accounts_(accounts), gaps_(gaps) {}
 
@@ -24,7 +30,7 @@ class StreamTable {
   void close();
 
   size_t get_count() const { return streams_.size(); }
-  const std::map<uint64_t, SinkStream>& get_streams() const { return streams_; }
+  const Streams& get_streams() const { return streams_; }
   bool has_streams_of(const std::string& tenant) const { return stream_entry_bytes_.at(tenant) > 0; }
   SinkStream* find_stream(uint64_t stream_id);
   SinkStream& get_stream(uint64_t stream_id, const StreamInfo& info);
@@ -68,8 +74,8 @@ class StreamTable {
   EntryIndex fence_index_ = 0;
   /// Between them they have every stream of renew_stream_entries: those that it has examined since the newest fence,
   /// and the others.
-  std::set<uint64_t> renewed_stream_ids_;
-  std::set<uint64_t> unrenewed_stream_ids_;
+  absl::btree_set<uint64_t> renewed_stream_ids_;
+  absl::btree_set<uint64_t> unrenewed_stream_ids_;
   /// When take_unrouted_streams continues, and from which identifier.
   TimePoint unrouted_scan_time_;
   uint64_t unrouted_scan_id_ = 0;
@@ -77,7 +83,7 @@ class StreamTable {
   std::optional<TimePoint> first_route_time_;
   /// In the order of their idle times.
   WaitList<SinkStream> idle_streams_;
-  std::map<uint64_t, SinkStream> streams_;
+  Streams streams_;
   /// This partition's part of each TenantAccount::stream_entry_bytes, by tenant.
   std::map<std::string, uint64_t> stream_entry_bytes_;
 };

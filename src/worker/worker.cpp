@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include <nlohmann/json.hpp>
 #include <spdlog/spdlog.h>
@@ -229,14 +230,22 @@ void Worker::measure_backpressure() {
   }
 }
 
+void Worker::visit_stream_rates(absl::FunctionRef<void(WorkerRoute&, double)> visitor) const {
+  auto prefetched = std::next(routes_.begin(), static_cast<ptrdiff_t>(std::min(kPrefetchGroupSize, routes_.size())));
+  for (const auto& [id, route] : routes_) {
+    if (prefetched != routes_.end()) {
+      (prefetched++)->second->prefetch_for_demand();
+    }
+    if (route->has_stream()) {
+      visitor(*route, route->get_byte_rate(context_.loop.get_time()));
+    }
+  }
+}
+
 std::vector<WorkerRoute*> Worker::sort_routes_by_rate() const {
   std::vector<std::pair<double, WorkerRoute*>> entries;
   entries.reserve(routes_.size());
-  for (const auto& [id, route] : routes_) {
-    if (route->has_stream()) {
-      entries.emplace_back(route->get_byte_rate(context_.loop.get_time()), route.get());
-    }
-  }
+  visit_stream_rates([&](WorkerRoute& route, double byte_rate) { entries.emplace_back(byte_rate, &route); });
   std::ranges::stable_sort(entries, std::greater(), [](const auto& entry) { return entry.first; });
   std::vector<WorkerRoute*> routes(entries.size());
   std::ranges::transform(entries, routes.begin(), [](const auto& entry) { return entry.second; });
@@ -244,30 +253,37 @@ std::vector<WorkerRoute*> Worker::sort_routes_by_rate() const {
 }
 
 nlohmann::json Worker::get_status() const {
-  std::vector<WorkerRoute*> routes = sort_routes_by_rate();
-  routes.resize(std::min<size_t>(routes.size(), 5));
+  constexpr size_t kHeaviestStreamCount = 5;
+  std::multimap<double, const WorkerRoute*, std::greater<>> heaviest_routes;
+  size_t stream_count = 0;
+  visit_stream_rates([&](const WorkerRoute& route, double byte_rate) {
+    if (++stream_count <= kHeaviestStreamCount) {
+      heaviest_routes.emplace(byte_rate, &route);
+    } else if (const auto lightest = std::prev(heaviest_routes.end()); byte_rate > lightest->first) {
+      heaviest_routes.erase(lightest);
+      heaviest_routes.emplace(byte_rate, &route);
+    }
+  });
   nlohmann::json heaviest = nlohmann::json::array();
-  for (const WorkerRoute* route : routes) {
-    heaviest.push_back({{"tenant", route->get_stream().tenant},
-                        {"name", route->get_stream().name},
-                        {"bytes_per_s", route->get_byte_rate(context_.loop.get_time())}});
+  for (const auto& [byte_rate, route] : heaviest_routes) {
+    heaviest.push_back(
+        {{"tenant", route->get_stream().tenant}, {"name", route->get_stream().name}, {"bytes_per_s", byte_rate}});
   }
-  return {
-      {"stream_count", std::ranges::count_if(routes_, [](const auto& entry) { return entry.second->has_stream(); })},
-      {"input_bytes", scheduler_.get_input_bytes()},
-      {"state_bytes", state_bytes_},
-      {"snapshot_bytes", snapshot_bytes_},
-      {"isolated_route_count", stages_.get_sandbox_count()},
-      {"pipeline_version_count", stages_.get_version_count()},
-      {"stage_failure_count", stage_failure_count_},
-      {"busy_s", to_seconds(scheduler_.get_busy_time())},
-      {"backpressured_s", to_seconds(backpressured_time_)},
-      {"load", report_.run_queue.capacity > 0 ? report_.demand / report_.run_queue.capacity : 0},
-      {"standing_delay_s", report_.run_queue.standing_delay_s},
-      {"capacity_bytes_per_s", report_.run_queue.capacity},
-      {"next_hops", selector_ ? selector_->describe_peers() : nlohmann::json::array()},
-      {"move_request_count", move_request_count_},
-      {"heaviest_streams", heaviest}};
+  return {{"stream_count", stream_count},
+          {"input_bytes", scheduler_.get_input_bytes()},
+          {"state_bytes", state_bytes_},
+          {"snapshot_bytes", snapshot_bytes_},
+          {"isolated_route_count", stages_.get_sandbox_count()},
+          {"pipeline_version_count", stages_.get_version_count()},
+          {"stage_failure_count", stage_failure_count_},
+          {"busy_s", to_seconds(scheduler_.get_busy_time())},
+          {"backpressured_s", to_seconds(backpressured_time_)},
+          {"load", report_.run_queue.capacity > 0 ? report_.demand / report_.run_queue.capacity : 0},
+          {"standing_delay_s", report_.run_queue.standing_delay_s},
+          {"capacity_bytes_per_s", report_.run_queue.capacity},
+          {"next_hops", selector_ ? selector_->describe_peers() : nlohmann::json::array()},
+          {"move_request_count", move_request_count_},
+          {"heaviest_streams", heaviest}};
 }
 
 nlohmann::json Worker::handle_request(std::string_view name, const nlohmann::json& arguments) {

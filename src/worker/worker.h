@@ -4,6 +4,7 @@
 #include <optional>
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "routing/node_selector.h"
 #include "routing/primary_locator.h"
@@ -81,6 +82,8 @@ class Worker final : public Role {
   /// No selector watches the links to the sinks. Only another node of this stage avoids a slow one.
   void leave_slow_sink_paths();
   void measure_backpressure();
+  /// Calls `visitor(route, byte_rate)` for each route that has a stream.
+  void visit_stream_rates(absl::FunctionRef<void(WorkerRoute&, double)> visitor) const;
   std::vector<WorkerRoute*> sort_routes_by_rate() const;
   nlohmann::json get_status() const;
 

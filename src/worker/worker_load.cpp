@@ -67,20 +67,13 @@ void Worker::measure_demand() {
   const double min_heavy_rate = report_.demand * kLoadControl.heavy_stream_fraction;
   report_.demand = report_.heavy_demand = 0;
   report_.stream_count = report_.new_stream_count = 0;
-  auto prefetched = routes_.begin();
-  for (size_t i = 0; i < kPrefetchGroupSize && prefetched != routes_.end(); ++i) {
-    ++prefetched;
-  }
-  for (const auto& [id, route] : routes_) {
-    if (prefetched != routes_.end()) {
-      (prefetched++)->second->prefetch_for_demand();
-    }
-    const auto rate = static_cast<float>(route->get_byte_rate(context_.loop.get_time())) * input_ratio;
+  visit_stream_rates([&](const WorkerRoute& /*route*/, double byte_rate) {
+    const auto rate = static_cast<float>(byte_rate) * input_ratio;
     report_.demand += rate;
     report_.heavy_demand += rate > min_heavy_rate ? rate : 0;
-    report_.stream_count += route->has_stream() ? 1 : 0;
-    report_.new_stream_count += route->has_stream() && rate == 0 ? 1 : 0;
-  }
+    ++report_.stream_count;
+    report_.new_stream_count += rate == 0 ? 1 : 0;
+  });
 }
 
 uint64_t Worker::take_port_bytes() {
