@@ -20,6 +20,8 @@ constexpr Duration kMaxRetryDelay = 80ms;
 constexpr Duration kPausedCommitInterval = 100ms;
 /// In later attempts to receive a result, only the bytes that no earlier one has reached count as progress.
 constexpr uint32_t kMaxAttemptCount = 3;
+/// A client that has had no message for this long stops following the map.
+constexpr Duration kIdleTime = 15s;
 constexpr size_t kMaxCursorsPerMessage = 4096;
 /// A result buffer that has grown beyond this is freed after use.
 constexpr size_t kMaxKeptBufferBytes = 4U << 20;
@@ -72,7 +74,10 @@ class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandl
     channel_->set_handler(*this);
   }
 
-  void on_peer_silent() override { client_.primaries_.search_successors(shard_); }
+  void on_peer_silent() override {
+    client_.record_activity();
+    client_.primaries_.search_successors(shard_);
+  }
 
   void on_link_closed(const LinkError& error) override {
     client_.primaries_.search_successors(shard_);
@@ -84,6 +89,9 @@ class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandl
   void on_readable() override { read_items(); }
 
   void read_items() {
+    if (channel_ != nullptr && channel_->peek() != nullptr) {
+      client_.record_activity();
+    }
     try {
       const ChannelItem* item = nullptr;
       while (channel_ != nullptr && !client_.is_paused_ && (item = channel_->peek()) != nullptr) {
@@ -168,11 +176,27 @@ ConsumerClient::ConsumerClient(EventLoop& loop, Transport& transport, MapView& m
       primaries_(loop, transport, map, &ClusterMap::sink_partitions, [this] { assign_partitions(); }),
       assign_timer_(loop, [this] { assign_partitions(); }),
       paused_commit_timer_(loop, [this] { repeat_unconfirmed_commits(); }),
-      subscription_(map, [this] { assign_timer_.start_after(0s); }) {
+      activity_time_(loop.get_time()),
+      subscription_(map, [this] { assign_timer_.start_after(0s); }),
+      quiet_subscription_(
+          map, [this] { keep_map_unless_idle(); }, MapView::Event::kQuiet) {
   assign_timer_.start_after(0s);
 }
 
 ConsumerClient::~ConsumerClient() = default;
+
+void ConsumerClient::record_activity() {
+  activity_time_ = loop_.get_time();
+  map_.request_update();
+}
+
+void ConsumerClient::keep_map_unless_idle() {
+  const auto is_settled = [](const Partition& partition) { return !partition.is_selected || partition.is_served; };
+  if (loop_.get_time() - activity_time_ < kIdleTime || partitions_.empty() ||
+      !std::ranges::all_of(partitions_, is_settled) || has_unconfirmed_commits()) {
+    map_.request_update();
+  }
+}
 
 void ConsumerClient::set_paused(bool is_paused) {
   is_paused ? paused_commit_timer_.start_periodic(kPausedCommitInterval) : paused_commit_timer_.cancel();
@@ -205,6 +229,7 @@ void ConsumerClient::commit_cursors(const std::vector<PartitionCursor>& cursors)
     }
   }
   for (const auto& [shard, request] : requests) {
+    record_activity();
     send_cursors<CommitCursors>(*links_.at(shard)->link, request);
   }
 }
@@ -415,6 +440,7 @@ void ConsumerClient::release_partition(Partition& partition) {
 }
 
 void ConsumerClient::drop_link(ShardId shard, std::string reason) {
+  record_activity();
   last_error_ = std::move(reason);
   for (Partition& partition : partitions_) {
     if (partition.reader == shard) {

@@ -108,6 +108,10 @@ class ConsumerClient {
     bool has_index(uint64_t index) const { return is_index_read(delivered_index, skipped_ranges, index); }
   };
 
+  /// Makes the MapClient follow the map, also if it has stopped.
+  void record_activity();
+  /// An idle client needs no map: a sink tells it of each partition that it no longer leads, or else is silent.
+  void keep_map_unless_idle();
   void select_partitions();
   void assign_partitions();
   void repeat_unconfirmed_commits();
@@ -141,7 +145,9 @@ class ConsumerClient {
   Timer assign_timer_;
   /// A paused client does not read PartitionsUnavailable, so it cannot know that a sink has dropped its commit.
   Timer paused_commit_timer_;
+  TimePoint activity_time_;
   MapView::Subscription subscription_;
+  MapView::Subscription quiet_subscription_;
 };
 
 }  // namespace eagerpipe

@@ -549,8 +549,8 @@ bool PeerLink::tick(Duration elapsed) {
   if (is_status_due_ || sender_.has_backlog()) {
     flush_task_.schedule();
   }
-  const bool is_busy = state_ != State::kOpen || is_awaiting_answer() || credit_.is_waiting() || sender_.has_backlog() ||
-         receiver_.get_kept_data_bytes() > 0;
+  const bool is_busy = state_ != State::kOpen || is_awaiting_answer() || credit_.is_waiting() ||
+                       sender_.has_backlog() || receiver_.get_kept_data_bytes() > 0;
   if (is_accepted() && get_ping_backoff() > 0s && !is_busy && outbound_.is_idle()) {
     dormancy_end_time_ = compute_ping_time();
   }

@@ -381,9 +381,8 @@ TimePoint PeerLink::compute_ping_time() const {
   // Only the connecting side can open another path, so it must notice a dead one before the other side gives up.
   // A grant can be lost with its path, so a link without credit asks sooner.
   const Duration link_timeout = context_.settings.link_timeout;
-  const Duration idle_limit = sender_.is_out_of_credit()
-                                  ? kStallTimeout
-                                  : (opener_ ? link_timeout * 2 / 5 : link_timeout) + get_ping_backoff();
+  const Duration idle_limit =
+      sender_.is_out_of_credit() ? kStallTimeout : (opener_ ? link_timeout * 2 / 5 : link_timeout) + get_ping_backoff();
   return last_receive_time_ + idle_limit + std::min(timeouts_.get_answer_delay(), kMaxStallExtension);
 }
 

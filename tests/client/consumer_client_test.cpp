@@ -144,6 +144,27 @@ TEST_F(ConsumerClientTest, DeliversNothingWhilePaused) {
   EXPECT_EQ(caught_up_count, 1);
 }
 
+TEST_F(ConsumerClientTest, NeedsNoMapWhileIdle) {
+  int request_count = 0;
+  const MapView::Subscription requests(
+      map, [&] { ++request_count; }, MapView::Event::kRequest);
+  const auto needs_map_after = [&](Duration duration) {
+    simulation.run_for(duration);
+    request_count = 0;
+    map.notify_subscribers(MapView::Event::kQuiet);
+    return std::exchange(request_count, 0) > 0;
+  };
+  const auto channel = accept_subscription(0, 0);
+  EXPECT_TRUE(needs_map_after(20s));
+  channel->send(PartitionsCaughtUp{{0}});
+  EXPECT_TRUE(needs_map_after(10s));
+  EXPECT_FALSE(needs_map_after(10s));
+  channel->send(PartitionsUnavailable{{0}});
+  simulation.run_for(5ms);
+  EXPECT_GT(request_count, 0);
+  EXPECT_TRUE(needs_map_after(20s));
+}
+
 TEST_F(ConsumerClientTest, ReportsLostPartitionOnce) {
   set_primary(0, PartitionState::kLost);
   simulation.run_for(10ms);

@@ -42,5 +42,20 @@ INSTANTIATE_TEST_SUITE_P(Faults, ElectedPrimaryTest,
                                          std::tuple(kIngressRole, Fault::kCutOffFromFollowers, 5s),
                                          std::tuple(kSinkRole, Fault::kCutOffFromFollowers, 10s)));
 
+class IdleReaderFailoverTest : public ScriptedClusterTest, public testing::WithParamInterface<bool> {};
+
+// The reader has stopped following the map, and pings rarely. The parameter says whether etcd works.
+TEST_P(IdleReaderFailoverTest, LeavesASilentPrimary) {
+  add_stream(2, 1000, 25s);
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(25s - 10ms);
+  cluster_->get_store().set_available(GetParam());
+  get_holder(kSinkRole, 0).set_paused(true);
+  EXPECT_TRUE(wait_for_all_results(7s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Etcd, IdleReaderFailoverTest, testing::Bool());
+
 }  // namespace
 }  // namespace eagerpipe::sim
