@@ -251,16 +251,16 @@ void Follower::store_entry(const Partition& state, const EntryFields& fields, co
 }
 
 void Follower::on_redundant_payloads(PrimaryLink& link, const SessionIndex& position) {
-  const Partition* state = find_session(link, position.partition, position.session);
+  Partition* state = find_session(link, position.partition, position.session);
   if (state == nullptr) {
     return;
   }
   const PartitionCopy& copy = store_.get_partition(position.partition);
   const auto discard_payloads = [this, &copy, end_index = position.index,
-                                 index = EntryIndex{0}](int64_t& budget) mutable {
+                                 &index = state->discarded_index](int64_t& budget) {
     // An election takes an absent payload above the committed index as a sign that the entry never committed.
-    for (EntryPointer entry; (entry = copy.find_next_entry(index)) != nullptr &&
-                             entry->fields.index <= std::min(end_index, copy.header.committed_index);
+    for (PartitionCopy::EntrySnapshot entry; (entry = copy.peek_next_entry(index)) != nullptr &&
+                                             entry->fields.index <= std::min(end_index, copy.header.committed_index);
          index = entry->fields.index) {
       if (!store_.is_writable()) {
         return StepQueue::Result::kAwaitsDisk;
@@ -270,7 +270,7 @@ void Follower::on_redundant_payloads(PrimaryLink& link, const SessionIndex& posi
       }
       budget -= StepQueue::kEntryChangeCost;
       if (!entry->is_absent && !entry->is_corrupt && entry->fields.payload_bytes > 0) {
-        store_.discard_payload(entry);
+        store_.discard_payload(copy.find_entry(entry->fields.index));
       }
     }
     return StepQueue::Result::kDone;

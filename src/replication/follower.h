@@ -94,6 +94,8 @@ class Follower final : private PrimaryLinkHandler {
     EntryIndex awaited_tail_index = 0;
     /// Exists while committed entries or their payloads are missing.
     std::unique_ptr<Backfill> backfill;
+    /// The redundant payloads up to here are discarded.
+    EntryIndex discarded_index = 0;
   };
 
   struct Adoption {

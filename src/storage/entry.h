@@ -17,6 +17,8 @@ struct Extent {
   uint32_t payload_offset = 0;
   uint32_t size = 0;
   uint32_t crc = 0;
+
+  bool operator==(const Extent&) const = default;
 };
 
 /// The in-memory part of an entry, from its first fragment on. Reads, transfers and the compactor share it, and check

@@ -109,15 +109,47 @@ void PackedEntries::insert_entries(std::span<const EntryPointer> entries) {
       append_entries(run, group);
       continue;
     }
+    std::vector<EntryPointer> merged = restore_rows(run, group);
+    if (merged.empty() || run->second.last_index < get_index(merged.front())) {
+      append_entries(run, merged);
+      continue;
+    }
     // Rows do not change, so the run is written again.
-    std::vector<EntryPointer> merged(group.begin(), group.end());
+    const ptrdiff_t new_count = std::ssize(merged);
     for (EntryIndex index = 0; seek_row(run, index + 1); index = cursor_.get_index()) {
       merged.push_back(cursor_.create_entry());
     }
-    std::ranges::inplace_merge(merged, merged.begin() + std::ssize(group), {}, get_index);
+    std::ranges::inplace_merge(merged, merged.begin() + new_count, {}, get_index);
     const auto previous_run = run == runs_.begin() ? runs_.end() : std::prev(run);
     erase_run(run);
     append_entries(previous_run, merged);
+  }
+}
+
+std::vector<EntryPointer> PackedEntries::restore_rows(Runs::iterator run, std::span<const EntryPointer> entries) {
+  std::vector<EntryPointer> changed_entries;
+  cursor_.rewind(&run->second);
+  cursor_run_ = run;
+  for (const EntryPointer& entry : entries) {
+    while (cursor_.get_index() < get_index(entry) && cursor_.read_row()) {
+    }
+    if (cursor_.restore_row(*entry)) {
+      ++count_;
+    } else {
+      changed_entries.push_back(entry);
+    }
+  }
+  seek_index_ = cursor_.get_index();
+  index_run(run);
+  return changed_entries;
+}
+
+void PackedEntries::index_run(Runs::iterator run) {
+  for (const uint64_t key : run->second.keys) {
+    runs_by_key_.insert({key, run->first});
+  }
+  if (run->second.absent_count > 0) {
+    runs_with_absent_rows_.insert(run->first);
   }
 }
 
@@ -133,12 +165,7 @@ void PackedEntries::append_entries(Runs::iterator run, std::span<const EntryPoin
       cursor_.append_row(**entry);
     }
     packed.rows.shrink_to_fit();
-    for (const uint64_t key : packed.keys) {
-      runs_by_key_.insert({key, run->first});
-    }
-    if (packed.absent_count > 0) {
-      runs_with_absent_rows_.insert(run->first);
-    }
+    index_run(run);
   }
 }
 

@@ -43,6 +43,9 @@ class PackedEntries {
   /// Removes the row at the cursor, and its run if that has no other.
   EntryPointer take_row();
   void erase_run(Runs::iterator run);
+  /// Most entries were only read, and still equal their removed rows. Returns the others.
+  std::vector<EntryPointer> restore_rows(Runs::iterator run, std::span<const EntryPointer> entries);
+  void index_run(Runs::iterator run);
   /// Appends to `run`, and to new runs when that is full or `runs_.end()`. No run follows it before the last entry.
   void append_entries(Runs::iterator run, std::span<const EntryPointer> entries);
 

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <tuple>
 
 #include "base/error.h"
 #include "base/varint.h"
@@ -217,6 +218,22 @@ EntryPointer PackedRunCursor::create_entry() const {
   entry->fields.metadata_bytes = metadata.size();
   entry->tail.assign(metadata.begin(), metadata.end());
   return entry;
+}
+
+bool PackedRunCursor::restore_row(const Entry& entry) {
+  const auto tie_fields = [](const Entry& source) {
+    return std::tie(source.fields.index, source.fields.epoch, source.fields.payload_bytes, source.payload_id,
+                    source.record_position, source.is_absent, source.is_archived, source.extents);
+  };
+  if (read_count_ == 0 || tie_fields(entry) != tie_fields(entry_) || entry.fields.key != get_key() ||
+      !std::ranges::equal(entry.tail, get_metadata(templates_[template_index_]))) {
+    return false;
+  }
+  EAGERPIPE_CHECK(is_removed());
+  run_->removed_rows[read_count_ - 1] = false;
+  ++run_->live_count;
+  run_->absent_count += entry_.is_absent ? 1 : 0;
+  return true;
 }
 
 void PackedRunCursor::remove_row() {

@@ -11,7 +11,7 @@
 namespace eagerpipe {
 
 /// Entries of one partition in index order, each as a row of differences to the rows before it. A result takes about 19
-/// bytes. The entries are live and intact, and release nothing. A row never changes; it can only be marked as removed.
+/// bytes. The entries are live and intact, and release nothing. A row never changes; it is only marked as removed.
 struct PackedRun {
   static constexpr size_t kMaxRowCount = 256;
   /// A size class of the allocator, which the last row seldom exceeds.
@@ -50,6 +50,8 @@ class PackedRunCursor {
   bool is_removed() const { return read_count_ == 0 || run_->removed_rows[read_count_ - 1]; }
   EntryPointer create_entry() const;
   void remove_row();
+  /// Undoes remove_row if the row equals `entry`, and returns whether it does.
+  bool restore_row(const Entry& entry);
 
  private:
   /// The key and metadata of the latest of some similar rows, such as the results of one stream. A row has only the
