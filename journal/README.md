@@ -17,6 +17,8 @@ identifier by which other notes cite it.
 - [Figures of scale before 0.2.0](scale-before-0.2.0.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
 - [The data path on busy CPUs](data-path-cost.md)
+- [What the stages and the sink cost](stage-and-sink-cost.md)
+- [Readers that get no results](idle-readers.md)
 - [Handling a batch at a time](chunk-cost.md)
 - [The cost of a small chunk](event-batching.md)
 - [Profile-guided optimization](profile-guided-optimization.md)

@@ -21,7 +21,7 @@ The log knows nothing of streams, but the closest template is the stream's previ
 256 rows or 4 KB, and its rows never change. Removing one sets a bit.
 
 Reads, transfers and the compactor share an `Entry`, and some change it. So `find_entry` removes the row and returns an ordinary object, which is packed again once nobody
-refers to it. Scans take snapshots instead. One cursor per partition makes accesses in index order take constant time.
+refers to it. If it is unchanged, that only clears the bit. Scans take snapshots instead. One cursor per partition makes accesses in index order take constant time.
 
 A partition starts packing at 128 entries. A busy ingress partition has about 50, which are released within seconds, so it pays nothing. Entries that release others are
 never packed; there is one per stream, cursor and tenant.
@@ -49,3 +49,6 @@ has a template per stream: I count 20 bytes more per result at 73 streams per pa
 
 **Wrong guess:** a row should use any template that saves bytes. Results of different streams differ in about 17 bytes, so all streams shared one template, and changed it
 back and forth: 47 bytes per row. A row now starts its own template beyond 7.
+
+**Wrong guess: writing a run again for each 32 entries that were read is cheap enough.** A standby rescanned its whole copy after each hedged payload, and that then took half of
+the sinks' CPU time. The scan now continues where it ended and unpacks nothing, and unchanged rows are restored.

@@ -138,6 +138,12 @@ std::shared_ptr<TenantAccount> TenantAccounts::get_account(const PeerIdentity& p
 }
 
 void TenantAccounts::tick() {
+  // There can be thousands of accounts, and nothing waits for their removal.
+  constexpr Duration kSweepInterval = 1s;
+  if (loop_.get_time() < next_sweep_time_) {
+    return;
+  }
+  next_sweep_time_ = loop_.get_time() + kSweepInterval;
   std::erase_if(accounts_, [this](const auto& entry) {
     auto& end_times = entry.second->report_end_times_;
     std::erase_if(end_times, [this](const auto& report) { return report.second <= loop_.get_time(); });

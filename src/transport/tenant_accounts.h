@@ -116,6 +116,7 @@ class TenantAccounts {
   EventLoop& loop_;
   TenantAccount::Usage total_usage_{};
   std::map<std::string, std::shared_ptr<TenantAccount>> accounts_;
+  TimePoint next_sweep_time_;
 };
 
 /// The descriptors that clients leave for files, the admin API, and links between nodes.

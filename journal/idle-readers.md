@@ -1,0 +1,32 @@
+# Readers that get no results
+
+## Problem
+
+Each customer has a reader, and most wait. After `SubscriptionIndex`, the sink's own code no longer visited them, but 600 readers still added 17 to 30% to the sinks'
+CPU time. A reader pinged every sink each 0.6 s, got five confirmations of the map per second and every version, and each of its links was ticked 25 times per second.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Send the map on a sink link, as [for taps](client-maps.md) | A reader has partitions everywhere, so most versions would concern it. |
+| **An idle reader follows no map** | Chosen. A sink tells it of each partition that it no longer leads, or is silent. It then needs a snapshot. |
+| A new primary tells its readers, so that they need no pings | A new message for every client library, and a reader need not have a link to that shard. |
+| **Pings back off to 5.6 s after 15 s without a message** | Chosen. With the search for the successor, that stays within P3. |
+| **The sink skips the ticks of such a link** until its next input, output or ping | Chosen. |
+
+The cost: if a sink falls silent while a reader is idle, that reader's next result can be 7 s late, instead of 1.5. A reader that gets results from any sink follows the map, as before.
+`export` always does, because its jobs share the map of another thread. Python readers, and those of 0.3.0, ping as before.
+
+## Measurements
+
+Three sinks, and 200 streams of one tenant with 5,000 results per second. 3,000 C++ readers of other tenants, each with its own connections. The machine was busy, so the sinks' time is
+relative to that of the stages, in three samples of 6 s. The three changes were not measured apart.
+
+| | Sink cores | Relative to the stages |
+| --- | --- | --- |
+| Before the readers connect | 0.35 to 0.40 | 0.53, 0.55, 0.56 |
+| With them | 0.47 to 0.50 | 0.65, 0.64, 0.65 |
+| After they have left, with a fuller log | 0.46 to 0.50 | 0.61, 0.60, 0.62 |
+
+So they add about 12% to the mean of the other two rows, or 0.05 cores. The aim was 10%. A reader of all partitions also takes 170 kB on each of three sinks, for its positions.
