@@ -36,3 +36,8 @@ backed off would miss the next leader's first 1.5 s and be declared down, so tha
 throughput in 5 of 18 simulated seeds, against 1 of 18 with the map link. With a queue delay of 200 ms as a further sign, none did.
 
 **Not built: versions that share their unchanged partitions.** At 14 versions per second, the thread that copies, saves and reports maps took 4% of a core on an ingress node. Fewer versions save more.
+
+## 30,000 TLS connections
+
+Question: do `kinsale`'s 30,000 streams keep their latency when each has its own TLS connection, and do all flow within 30 s when they connect at once? One machine cannot tell, because
+10,000 handshakes saturate its load generator. The layout is `scale/rated_20` with six nodes for each later role, and eight tap machines.
