@@ -26,6 +26,7 @@ void NodeSample::add_shard_counters(std::string_view role, const nlohmann::json&
   }
   if (const nlohmann::json& log = shard.at("log"); log.is_object()) {
     takeover_count += log.at("takeover_count").get<uint64_t>();
+    handover_count += log.at("handover_count").get<uint64_t>();
   }
 }
 

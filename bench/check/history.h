@@ -116,6 +116,7 @@ struct NodeSample {
   uint64_t buffer_peak_bytes = 0;
   uint64_t stream_move_count = 0;
   uint64_t takeover_count = 0;
+  uint64_t handover_count = 0;
   uint64_t connection_count = 0;
   /// Sent, then received bytes of port 0, then those of port 1, and so on.
   std::vector<uint64_t> port_bytes;
@@ -126,7 +127,8 @@ struct NodeSample {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(time_s, pid, cpu_s, steal_s, peak_resident_bytes, socket_queue_bytes, has_status, is_leader,
-            buffer_used_bytes, buffer_peak_bytes, stream_move_count, takeover_count, connection_count, port_bytes);
+            buffer_used_bytes, buffer_peak_bytes, stream_move_count, takeover_count, handover_count, connection_count,
+            port_bytes);
   }
 };
 

@@ -186,6 +186,7 @@ constexpr Metric kMetrics[] = {
     {"stream_move_count", false, count_stream_moves},
     {"partition_move_count", false, count_partition_moves},
     {"takeover_count", false, count_takeovers},
+    {"handover_count", false, count_handovers},
     {"map_versions_per_s", false, compute_map_versions_per_s},
     {"max_time_to_full_replication_s", true, compute_max_time_to_full_replication_s},
     {"no_compute_fraction", false, compute_no_compute_fraction},

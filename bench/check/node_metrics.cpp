@@ -245,6 +245,10 @@ MetricValue count_stream_moves(const Selection& selection) {
   return sum_increases(selection, &NodeSample::stream_move_count);
 }
 
+MetricValue count_handovers(const Selection& selection) {
+  return sum_increases(selection, &NodeSample::handover_count);
+}
+
 MetricValue count_takeovers(const Selection& selection) {
   return sum_increases(selection, &NodeSample::takeover_count);
 }

@@ -17,6 +17,7 @@ MetricValue compute_max_node_imbalance(const Selection& selection);
 MetricValue compute_min_node_share(const Selection& selection);
 MetricValue count_partition_moves(const Selection& selection);
 MetricValue count_takeovers(const Selection& selection);
+MetricValue count_handovers(const Selection& selection);
 MetricValue compute_map_versions_per_s(const Selection& selection);
 MetricValue count_stream_moves(const Selection& selection);
 MetricValue compute_max_time_to_full_replication_s(const Selection& selection);

@@ -78,6 +78,7 @@ Report create_series(const RunAnalysis& run) {
     series["stream_move_count"].push_back(to_json(count_stream_moves(selection)));
     series["partition_move_count"].push_back(to_json(count_partition_moves(selection)));
     series["takeover_count"].push_back(to_json(count_takeovers(selection)));
+    series["handover_count"].push_back(to_json(count_handovers(selection)));
     series["map_versions_per_s"].push_back(to_json(compute_map_versions_per_s(selection)));
   }
   series["nodes"] = Report::object();

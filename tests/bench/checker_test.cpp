@@ -338,7 +338,11 @@ TEST_F(CheckerTest, MeasuresNodes) {
   history.partition_changes = {{9, 1}, {10.5, 2}, {11, 4}};
   EXPECT_EQ(measure("partition_move_count", "", Range{10, 12}), 6);
   EXPECT_EQ(measure("map_versions_per_s", "", Range{10, 14}), 0.5);
-  std::ranges::for_each(std::span(node.samples).subspan(11), [](NodeSample& sample) { sample.takeover_count = 7; });
+  std::ranges::for_each(std::span(node.samples).subspan(11), [](NodeSample& sample) {
+    sample.takeover_count = 7;
+    sample.handover_count = 2;
+  });
+  EXPECT_EQ(measure("handover_count", "", Range{10, 12}), 2);
   EXPECT_EQ(measure("takeover_count", "", Range{10, 12}), 7);
   EXPECT_EQ(measure("takeover_count", "", Range{12, 14}), 0);
   EXPECT_THAT(measure("core_seconds_per_gb"), Optional(DoubleNear(1.5 / 4e-5, 1)));
