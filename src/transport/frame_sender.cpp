@@ -260,7 +260,14 @@ void FrameSender::withdraw_frames(Path& path) {
 }
 
 uint64_t FrameSender::get_credit_request() const {
-  return used_credit_ + channels_.get_backlog_charge();
+  // With less in flight, the backlog alone exceeds the window, or the receiver's memory is scarce.
+  constexpr uint64_t kMinLongPathBytes = 1U << 20;
+  // The receiver has already renewed the credit of the frames in flight. So only a request that adds those to the
+  // backlog shows it that the window is smaller than the path's bandwidth-delay product.
+  const uint64_t backlog_charge = channels_.get_backlog_charge();
+  const uint64_t flight_bytes = channels_.get_flight_bytes();
+  const bool is_window_short = backlog_charge > get_credit_bytes() && flight_bytes >= kMinLongPathBytes;
+  return used_credit_ + backlog_charge + (is_window_short ? flight_bytes : 0);
 }
 
 bool FrameSender::is_out_of_credit() const {

@@ -160,7 +160,7 @@ class InboundChannels::Channel final : public ChannelReceiver, private DeferredR
     owner_->notify_task_.schedule();
   }
 
-  uint64_t get_window_bytes() const { return owner_->reserve_.get_stream_window_bytes() * window_factor_; }
+  uint64_t get_window_bytes() const { return owner_->credit_.get_stream_window_bytes() * window_factor_; }
 
   size_t get_consumed_size(size_t size) const {
     const ChannelItem& item = items_[0];
@@ -213,10 +213,11 @@ class InboundChannels::Channel final : public ChannelReceiver, private DeferredR
   bool is_reply_charged_ = false;
 };
 
-InboundChannels::InboundChannels(ShardContext& context, InputReserve& reserve, TenantAccount* account,
-                                 ControlQueue& control, Task& flush_task, Task& notify_task)
+InboundChannels::InboundChannels(ShardContext& context, InputReserve& reserve, const InputCredit& credit,
+                                 TenantAccount* account, ControlQueue& control, Task& flush_task, Task& notify_task)
     : context_(context),
       reserve_(reserve),
+      credit_(credit),
       pending_channels_(account, Resource::kPendingChannels),
       control_(control),
       flush_task_(flush_task),

@@ -15,8 +15,8 @@ namespace eagerpipe::transport {
 /// memory, so they can shrink and are not enforced. Link credit bounds the memory.
 class InboundChannels {
  public:
-  InboundChannels(ShardContext& context, InputReserve& reserve, TenantAccount* account, ControlQueue& control,
-                  Task& flush_task, Task& notify_task);
+  InboundChannels(ShardContext& context, InputReserve& reserve, const InputCredit& credit, TenantAccount* account,
+                  ControlQueue& control, Task& flush_task, Task& notify_task);
   ~InboundChannels();
 
   /// Throws FormatError.
@@ -45,6 +45,7 @@ class InboundChannels {
 
   ShardContext& context_;
   InputReserve& reserve_;
+  const InputCredit& credit_;
   ResourceCharge pending_channels_;
   ControlQueue& control_;
   Task& flush_task_;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint64_t kMaxStandingBytes = 2U << 20;
 constexpr uint64_t kMaxStreamWindowBytes = 256U << 10;
+/// The largest window of one channel, 8 MiB, covers this round trip at the rate that one core can receive.
+constexpr Duration kNearRoundTrip = 10ms;
 constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 40;
 
 // How full, in eighths, each kind of grant may make the reserve. The last eighth is for links whose items are all
@@ -40,6 +42,12 @@ void InputReserve::update_stream_window() {
 
 uint64_t InputReserve::get_max_window_factor() const {
   return std::min(kMaxWindowFactor, get_share_bytes() / 4 / get_max_stream_window_bytes());
+}
+
+uint64_t InputReserve::compute_distance_factor(Duration round_trip) const {
+  // A blocked channel may then hold half of the reserve.
+  const uint64_t max_factor = get_share_bytes() / 2 / (get_max_stream_window_bytes() * get_max_window_factor());
+  return std::min<uint64_t>(1 + round_trip / kNearRoundTrip, max_factor);
 }
 
 bool InputReserve::is_exhausted() const {
@@ -83,7 +91,8 @@ void InputCredit::set_request(uint64_t request) {
   request_ = request;
   if (is_open_ && request > limit_ &&
       reserve_.settings_.credit_sizing == TransportSettings::CreditSizing::kDemandDriven) {
-    window_bytes_ = std::min(reserve_.get_share_bytes() / 4, std::max(2 * window_bytes_, request - used_));
+    window_bytes_ = std::min(reserve_.get_share_bytes() / (distance_factor_ > 1 ? 2 : 4),
+                             std::max(2 * window_bytes_, request - used_));
   }
 }
 

@@ -21,6 +21,8 @@ class InputReserve {
   uint64_t get_stream_window_bytes() const { return stream_window_bytes_; }
   /// The largest factor by which one channel's window may exceed the stream window.
   uint64_t get_max_window_factor() const;
+  /// The factor by which the windows of a link with this base round trip may exceed those of a near one.
+  uint64_t compute_distance_factor(Duration round_trip) const;
   uint64_t get_promised_bytes() const { return promised_bytes_; }
   bool has_waiting_links() const { return waiting_link_count_ > 0; }
   /// Unconsumed items have filled the reserve so far that links with a queue get no credit.
@@ -62,6 +64,9 @@ class InputCredit {
   uint64_t get_limit() const { return limit_; }
   uint64_t get_promised_bytes() const { return limit_ - used_; }
   void set_request(uint64_t request);
+  void set_round_trip(Duration round_trip) { distance_factor_ = reserve_.compute_distance_factor(round_trip); }
+  /// The base window of this link's channels.
+  uint64_t get_stream_window_bytes() const { return reserve_.get_stream_window_bytes() * distance_factor_; }
   /// Accounts for a received frame. Throws FormatError if the peer has less credit.
   void charge(uint64_t bytes);
   /// Accounts for the answer to a reclaim. Throws FormatError if the peer has less credit.
@@ -94,6 +99,7 @@ class InputCredit {
   bool is_open_ = false;
   bool is_waiting_ = false;
   bool is_idle_ = true;
+  uint64_t distance_factor_ = 1;
   uint64_t limit_ = 0;
   uint64_t used_ = 0;
   uint64_t request_ = 0;

@@ -66,6 +66,7 @@ class OutboundChannels {
   }
 
   /// The link credit that the queued items need, or 0 if none of them has stream credit.
+  size_t get_flight_bytes() const { return frame_bytes_; }
   size_t get_backlog_charge() const;
   /// The backlog is large enough for a write of its own, or a producer waits until it is sent.
   bool has_full_batch() const;

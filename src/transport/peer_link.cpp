@@ -91,8 +91,8 @@ PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths, 
       all_paths_(std::move(paths)),
       control_(flush_task_),
       outbound_(context, account_.get(), control_, flush_task_, immediate_flush_task_, notify_task_),
-      inbound_(context, input_reserve_, account_.get(), control_, flush_task_, notify_task_),
       credit_(input_reserve_, account_.get()),
+      inbound_(context, input_reserve_, credit_, account_.get(), control_, flush_task_, notify_task_),
       sender_(context, paths_, hello_.has_checksums, control_, outbound_),
       last_receive_time_(context.loop.get_time()) {
   context_.request_tick();
@@ -364,7 +364,7 @@ FrameHeader PeerLink::create_status() {
   FrameHeader status{.flags = static_cast<uint8_t>(unbalanced_period_count_ > 1 ? kRequestCrossPaths : 0),
                      .acknowledgment_delay_us = static_cast<uint32_t>(delay / 1us),
                      .credit_limit = credit_.get_limit(),
-                     .stream_window_bytes = input_reserve_.get_stream_window_bytes(),
+                     .stream_window_bytes = credit_.get_stream_window_bytes(),
                      .port_loads = context_.receive_loads.get_loads()};
   receiver_.write_acknowledgments(status);
   return status;
@@ -507,7 +507,8 @@ void PeerLink::tick_credit(Duration elapsed) {
   if (std::min(receiver_.tick(elapsed), data_idle_duration) > timeouts_.get_progress_timeout(4)) {
     return close({.message = "a missing frame did not arrive"});
   }
-  const uint64_t window_bytes = input_reserve_.get_stream_window_bytes();
+  credit_.set_round_trip(sender_.get_base_round_trip());
+  const uint64_t window_bytes = credit_.get_stream_window_bytes();
   if (credit_.get_limit() > 0 && std::exchange(announced_stream_window_bytes_, window_bytes) != window_bytes) {
     inbound_.review_reports();
     is_status_due_ = true;

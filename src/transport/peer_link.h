@@ -148,8 +148,8 @@ class PeerLink final : private ConnectionHandler {
   std::optional<PathOpener> opener_;
   ControlQueue control_;
   OutboundChannels outbound_;
-  InboundChannels inbound_;
   InputCredit credit_;
+  InboundChannels inbound_;
   FrameSender sender_;
   FrameReceiver receiver_;
 

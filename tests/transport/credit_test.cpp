@@ -48,6 +48,17 @@ TEST_F(CreditTest, WindowGrowsForALargeChunk) {
   EXPECT_LT(measure_chunk(sender, receiver, 1, 4'000'000), 4ms);
 }
 
+TEST(DistantLinkTest, WindowsFollowTheBandwidthDelayProduct) {
+  Simulation simulation(4, {.socket_buffer_bytes = 16U << 20});
+  const NodeOptions options{.port = {.rate_mbit_s = 10'000, .delay = 10ms}, .pool_bytes = 128U << 20};
+  TestNode receiver(simulation, "receiver", options);
+  TestNode sender(simulation, "sender", options);
+  sender.connect(receiver).open(1, kEndless);
+  simulation.run_for(1s);
+  // Over this round trip of 40 ms, the standing link credit carries 420 Mb/s, and a near channel's window 1,700.
+  EXPECT_GT(measure_mbit_s(simulation, 400ms, [&] { return receiver.received_bytes; }), 2000);
+}
+
 TEST_F(CreditTest, BlockedStreamStopsAtASmallWindowAndOthersContinue) {
   TestNode& receiver = add_node();
   receiver.is_blocked = [](uint64_t key) { return key < 20; };
