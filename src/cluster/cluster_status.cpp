@@ -210,6 +210,17 @@ class HealthChecker {
     }
   }
 
+  bool serves_all_partitions(const std::string& role) const {
+    double served_count = 0;
+    for (const json& node : snapshot_.summary["nodes"]) {
+      if (const json* status = snapshot_.find_status(node["name"]); status != nullptr && node["role"] == role) {
+        served_count += sum_node_shards(*status, "log", "primary_partition_count") -
+                        sum_node_shards(*status, "log", "stalled_partition_count");
+      }
+    }
+    return served_count >= snapshot_.summary["partitions"][role]["count"].get<double>();
+  }
+
   /// Only a leader that has confirmed the map records in it that a partition is unavailable.
   void check_holders_without_leader(std::string_view awaited_event) {
     for (const json& node : snapshot_.summary["nodes"]) {
@@ -218,7 +229,11 @@ class HealthChecker {
         continue;
       }
       const std::string name = node["name"];
-      if (status == nullptr || (*status)["node_id"].is_null()) {
+      const bool is_answering = status != nullptr && !(*status)["node_id"].is_null();
+      if (!is_answering && serves_all_partitions(node["role"])) {
+        report(ExitCode::kDegraded, "the other holders serve the partitions of node {}, which is not replaced until {}",
+               name, awaited_event);
+      } else if (!is_answering) {
         report(ExitCode::kUnavailable, "the partitions of node {} are not served until {}", name, awaited_event);
       } else if (const double count = sum_node_shards(*status, "log", "stalled_partition_count"); count > 0) {
         report(ExitCode::kUnavailable, "{} partitions of node {} wait for their other holders", count, name);

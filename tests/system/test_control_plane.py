@@ -67,7 +67,12 @@ def test_new_streams_open_without_controllers_and_etcd(cluster, capture):
     assert status.returncode == ExitCode.DEGRADED
     assert "no controller leads" in status.stdout
 
-    cluster.kill("ingress-0")
+    cluster.kill("ingress-0", "sink-0")
+    send_and_compare(cluster, capture, "elected")
+    wait_until(lambda: cluster.run("status", check=False).returncode == ExitCode.DEGRADED, "all have a primary")
+    assert "the other holders serve the partitions of node ingress-0" in cluster.run("status", check=False).stdout
+
+    cluster.kill("ingress-1")
     status = cluster.run("status", check=False)
     assert status.returncode == ExitCode.UNAVAILABLE
     assert "partitions of node ingress-0 are not served" in status.stdout

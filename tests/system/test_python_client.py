@@ -66,7 +66,8 @@ def test_continues_through_loss_of_both_primaries(start_cluster, capture):
 
 
 def test_waits_for_no_timeout_of_paused_seeds_and_primaries(start_cluster, capture, monkeypatch):
-    cluster = start_cluster(SMALL_CLUSTER)
+    # Two holders elect no successor, so the clients need a new map.
+    cluster = start_cluster(SMALL_CLUSTER + "[controller]\nholder_count = 2\n")
     client = eagerpipe.Cluster(cluster.directory)
     partition = client.fetch_map("tap").get_partition("default", capture.name)
     # A client that waits for any paused node now outlasts the test's timeouts.
@@ -89,7 +90,10 @@ def test_waits_for_no_timeout_of_paused_seeds_and_primaries(start_cluster, captu
     tap = executor.submit(eagerpipe.send_file, client, capture.name, io.BytesIO(capture.read_bytes()))
     consumer = executor.submit(read_stream, client, capture.name)
     executor.shutdown(wait=False)
-    wait_until(lambda: set(pending_services) == set(Service), "handshakes with a seed and both primaries are pending")
+    wait_until(
+        lambda: set(pending_services) >= {Service.MAP, Service.TAP, Service.CONSUMER},
+        "handshakes with a seed and both primaries are pending",
+    )
 
     for name in controller_names:
         cluster.send_signal(name, signal.SIGCONT)
