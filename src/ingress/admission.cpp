@@ -83,8 +83,11 @@ bool Admission::is_new(const IngressStream& stream) const {
 }
 
 bool Admission::must_yield(const IngressStream& stream) const {
-  // Yielding costs nothing while capacity is free, so it needs less evidence than a limit.
-  return (is_downstream_short() || is_recent(overdue_result_time_, kShortageLifetime)) && is_new(stream);
+  // Yielding needs less evidence than a limit if it helps established streams. Otherwise it would only put all routes
+  // behind the replication at this node's ports.
+  const bool is_urgent =
+      is_recent(overdue_result_time_, kShortageLifetime) && is_recent(established_chunk_time_, kMaxBurstTime);
+  return (is_downstream_short() || is_urgent) && is_new(stream);
 }
 
 bool Admission::is_tenant_above_share(const TenantUsage& tenant) const {

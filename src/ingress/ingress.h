@@ -25,6 +25,8 @@ namespace eagerpipe {
 struct IngressCounters {
   uint64_t chunk_count = 0;
   uint64_t received_bytes = 0;
+  /// Of refused chunks.
+  uint64_t discarded_bytes = 0;
   /// As the taps declare them in their chunk headers.
   uint64_t dropped_packet_count = 0;
   uint64_t busy_reply_count = 0;

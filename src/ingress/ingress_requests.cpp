@@ -193,6 +193,7 @@ nlohmann::json Ingress::abort_stream(const nlohmann::json& arguments) {
 }
 
 nlohmann::json Ingress::get_status() const {
+  constexpr std::array kOverloadNames{"none", "ingress", "downstream"};
   nlohmann::json stalled_streams = nlohmann::json::array();
   nlohmann::json streams_with_drops = nlohmann::json::array();
   uint64_t stream_count = 0;
@@ -231,6 +232,7 @@ nlohmann::json Ingress::get_status() const {
           {"streams_with_drops", streams_with_drops},
           {"chunk_count", counters_.chunk_count},
           {"received_bytes", counters_.received_bytes},
+          {"discarded_bytes", counters_.discarded_bytes},
           {"backlog_bytes", backlog_bytes},
           {"busy_reply_count", counters_.busy_reply_count},
           {"checkpoint_count", counters_.checkpoint_count},
@@ -243,6 +245,7 @@ nlohmann::json Ingress::get_status() const {
           {"move_count", counters_.move_count},
           {"pipeline_load", selector_.get_pipeline_load()},
           {"pipeline_load_after_failure", selector_.get_bottleneck().survivor_utilization},
+          {"overload", kOverloadNames[static_cast<size_t>(get_overload())]},
           {"limited_tenants", log_admission_.describe_limited_tenants()},
           {"stalled_stream_count", stalled_count},
           {"stalled_streams", stalled_streams}};

@@ -341,7 +341,11 @@ TapSession::Outcome TapSession::add_small_chunk(Slice message, TimePoint arrival
     return reject_invalid(
         fmt::format("a SmallChunk has {} data bytes, but byte_count is {}", message.size(), header.chunk.byte_count));
   }
-  return begin_chunk(header, arrival_time, message);
+  const Outcome outcome = begin_chunk(header, arrival_time, message);
+  if (outcome == Outcome::kHandled && is_discarding_) {
+    ingress_.get_counters().discarded_bytes += message.size();
+  }
+  return outcome;
 }
 
 std::optional<TapSession::Outcome> TapSession::check_chunk(const ChunkInfo& chunk) {
@@ -483,6 +487,7 @@ TapSession::Outcome TapSession::add_round(const ChunkHeader& header) {
 
 TapSession::Outcome TapSession::append_data(const Slice& data, TimePoint arrival_time) {
   if (is_discarding_) {
+    ingress_.get_counters().discarded_bytes += data.size();
     return Outcome::kHandled;
   }
   if (stream_->get_merge() != nullptr || data.size() > stream_->get_log().get_missing_bytes()) {

@@ -44,6 +44,24 @@ TEST_F(AdmissionTest, NewStreamOpensDuringALastingOverload) {
   cluster_->start_load();
   EXPECT_TRUE(poll_until([&] { return history_->is_stream_complete(20); }, 20s));
   EXPECT_GT(count_busy_replies(), 0);
+  EXPECT_EQ(sum_status_field(kIngressRole, "discarded_bytes"), 0);
+}
+
+TEST_F(AdmissionTest, EstablishedStreamsAreRefusedOnlyOnceTheLogHasAbsorbedSeconds) {
+  schedule_.roles[2].node_count = 2;
+  schedule_.stages = {{.cost_ns_per_byte = 400}};
+  schedule_.shard_log_limit_bytes = 1U << 30;
+  // 80% of both nodes.
+  for (int index = 0; index < 20; ++index) {
+    add_stream(600, 20'000, 100ms, index * 5ms);
+  }
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(10s);
+  cluster_->get_node("stage0-0").stop(false);
+  simulation_.run_for(6s);
+  EXPECT_EQ(count_busy_replies(), 0);
+  EXPECT_TRUE(poll_until([&] { return count_busy_replies() > 0; }, 30s));
 }
 
 TEST_F(AdmissionTest, BulkTransfersThatEachFillOneCoreAreNoOverload) {

@@ -185,11 +185,8 @@ def test_full_log_causes_busy_replies_and_loses_nothing(start_load):
     check_promises(load.finish(), max_stall_s=10)
 
 
-STARVED_INGRESS_ISSUE = pytest.mark.xfail(raises=AssertionError, strict=False, reason="the links time out too often")
-
-
 @pytest.mark.exclusive
-@pytest.mark.parametrize("competitor_count", [2, pytest.param(4, marks=STARVED_INGRESS_ISSUE)])
+@pytest.mark.parametrize("competitor_count", [2, 4])
 def test_ingress_without_cpu_causes_busy_replies_and_loses_nothing(start_load, competitor_count):
     cluster, load = start_load(CONFIG, max_stream_duration_s=6)
     start_time, cpus = time.monotonic(), {max(os.sched_getaffinity(0))}
@@ -207,13 +204,21 @@ def test_ingress_without_cpu_causes_busy_replies_and_loses_nothing(start_load, c
         if (thread / "comm").read_text().startswith("shard"):
             os.sched_setaffinity(int(thread.name), cpus)
             os.setpriority(os.PRIO_PROCESS, int(thread.name), 19)
-    wait_until(lambda: count_busy_replies(load.record)["the pipeline is overloaded"] >= 5, "5 chunks are refused")
+    has_busy_replies = True
+    try:
+        wait_until(lambda: count_busy_replies(load.record)["the pipeline is overloaded"] >= 5, "5 chunks are refused")
+    except AssertionError:
+        if competitor_count < 4:
+            raise
+        has_busy_replies = False
     wait_until(lambda: list_buffer_peaks(load.record), "the buffers have been sampled")
     for competitor in competitors:
         competitor.kill()
     load.record.outages.append((start_time, time.monotonic()))
     check_promises(load.finish(), max_stall_s=10)
     assert all(cluster.request(name, "/status")["buffers"]["peak_bytes"] <= BUFFER_LIMIT_BYTES for name in names), "P5"
+    if not has_busy_replies:
+        pytest.xfail("the links time out too often for busy replies")
 
 
 @pytest.mark.parametrize(
