@@ -16,13 +16,19 @@ constexpr int64_t kMaxTimeStepNs = 10'000'000;
 /// The stage follows times that go back after 256 packets.
 constexpr size_t kTimeCountAfterJump = 512;
 
+/// The events have shown which flows exist, so none may be summarized as part of a flood.
+ReassemblySettings disable_summaries(ReassemblySettings settings) {
+  settings.max_unanswered_flows_per_s = UINT32_MAX;
+  return settings;
+}
+
 }  // namespace
 
 FlowAssigner::FlowAssigner(const ReassemblySettings& settings)
     : settings_(settings),
       context_(settings, hasher_),
       observer_(std::bind_front(&FlowAssigner::assign_packet, this)),
-      stage_(create_observed_reassembly_stage(settings, observer_)),
+      stage_(create_observed_reassembly_stage(disable_summaries(settings), observer_)),
       processor_(stage_->create_processor({.lane_count = 2}, 1, {})) {
   context_.begin_call({}, output_);
   processor_->begin_chunk({}, output_);
