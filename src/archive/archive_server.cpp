@@ -11,9 +11,9 @@
 namespace eagerpipe {
 namespace {
 
-/// The requests of one link that are being answered or sent. It bounds the link's memory.
-constexpr size_t kMaxActiveRequestCount = 4;
-constexpr size_t kMaxTenantSessionCount = 16;
+/// These bound the memory of the requests that are being answered or sent. Further ones wait.
+constexpr size_t kMaxLinkRequestCount = 4;
+constexpr size_t kMaxTenantRequestCount = 16;
 constexpr size_t kMaxTenantRequestBytes = 64U << 10;
 /// StoreChunks with one chunk of the largest size.
 constexpr size_t kMaxAdministratorRequestBytes = kMaxChunkBytes + (1U << 20);
@@ -32,8 +32,8 @@ std::string find_reassembly_settings(const ClusterMap& map) {
 
 Blob describe_failure(const std::runtime_error& exception) {
   const auto* error = dynamic_cast<const Error*>(&exception);
-  const bool is_access_denied = error != nullptr && error->get_exit_code() == ExitCode::kAccessDenied;
-  return {ArchiveFailure::kType, encode(ArchiveFailure{is_access_denied, exception.what()})};
+  const ExitCode code = error == nullptr ? ExitCode::kFailure : error->get_exit_code();
+  return {ArchiveFailure::kType, encode(ArchiveFailure{code == ExitCode::kAccessDenied, exception.what(), code == ExitCode::kBadConfiguration})};
 }
 
 }  // namespace
@@ -45,7 +45,7 @@ class ArchiveServer::Session final : public std::enable_shared_from_this<Session
         link_(std::move(link)),
         request_task_(server.context_.loop, [this] { take_request(); }),
         sender_(
-            server.context_.loop, server.context_.pool, *link_, [this] { request_task_.schedule(); },
+            server.context_.loop, server.context_.pool, *link_, [this] { resume_tenant(); },
             [this] { close(); }) {
     link_->set_handler(*this);
   }
@@ -84,13 +84,35 @@ class ArchiveServer::Session final : public std::enable_shared_from_this<Session
 
   void on_link_closed(const LinkError& /*error*/) override { close(); }
 
+  size_t count_requests() const { return replies_.size() + sender_.get_queued_count(); }
+
+  size_t count_tenant_requests() const {
+    size_t count = 0;
+    for (const std::shared_ptr<Session>& session : server_.sessions_) {
+      count += session->get_peer().tenant == get_peer().tenant ? session->count_requests() : 0;
+    }
+    return count;
+  }
+
+  /// The tenant's other links go first, so they all take turns.
+  void resume_tenant() {
+    auto& sessions = server_.sessions_;
+    sessions.splice(sessions.end(), sessions, std::ranges::find(sessions, shared_from_this()));
+    for (const std::shared_ptr<Session>& session : sessions) {
+      if (session->get_peer().tenant == get_peer().tenant) {
+        session->request_task_.schedule();
+      }
+    }
+  }
+
   void close() {
+    resume_tenant();
     server_.sessions_.remove_if([this](const std::shared_ptr<Session>& session) { return session.get() == this; });
   }
 
   /// Takes one request per iteration of the loop.
   void take_request() {
-    if (!receiver_ || replies_.size() + sender_.get_queued_count() >= kMaxActiveRequestCount) {
+    if (!receiver_ || count_requests() >= kMaxLinkRequestCount || count_tenant_requests() >= kMaxTenantRequestCount) {
       return;
     }
     std::optional<Blob> request;
@@ -114,7 +136,7 @@ class ArchiveServer::Session final : public std::enable_shared_from_this<Session
 
   void start_request(Blob request) {
     if (server_.archive_ == nullptr) {
-      throw Error(ExitCode::kUnavailable, "it keeps no packets, because packets.limit_bytes is 0");
+      throw Error(ExitCode::kBadConfiguration, "it keeps no packets, because packets.limit_bytes is 0");
     }
     const int64_t time_s = server_.context_.loop.get_wall_time_s();
     switch (request.type) {
@@ -230,12 +252,7 @@ class ArchiveServer::Session final : public std::enable_shared_from_this<Session
 ArchiveServer::ArchiveServer(const ShardContext& context, ShardArchive* archive)
     : context_(context), archive_(archive) {
   context.transport.register_service(Service::kArchive, [this](std::unique_ptr<Link> link) {
-    const auto is_of_tenant = [&](const std::shared_ptr<Session>& session) {
-      return session->get_peer().tenant == link->get_peer().tenant;
-    };
-    if (std::cmp_less(std::ranges::count_if(sessions_, is_of_tenant), kMaxTenantSessionCount)) {
-      sessions_.push_back(std::make_shared<Session>(*this, std::move(link)));
-    }
+    sessions_.push_back(std::make_shared<Session>(*this, std::move(link)));
   });
 }
 

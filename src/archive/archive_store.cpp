@@ -94,6 +94,11 @@ void ArchiveStore::load_files() {
   is_loaded_ = true;
   ring_.load(files);
   index_.load(files);
+  // Once an index file has expired, the next one may have outlived some of its segments.
+  const auto& index_files = index_.get_index_files();
+  if (!index_files.empty() && ring_.find_oldest_file() != nullptr && index_files.begin()->first > 1) {
+    expired_time_s_ = ring_.find_oldest_file()->time_s;
+  }
 }
 
 void ArchiveStore::add_batch(Batch batch, int64_t time_s) {

@@ -23,7 +23,7 @@ std::optional<Bytes> ArchiveCaller::wait_for_reply(PendingReply reply) {
   if (failure.is_access_denied) {
     throw Error(ExitCode::kAccessDenied, failure.message);
   }
-  failed_nodes_.emplace(reply.first.node, failure.message);
+  failed_nodes_.emplace(reply.first.node, failure);
   return std::nullopt;
 }
 

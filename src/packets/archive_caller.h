@@ -33,14 +33,14 @@ class ArchiveCaller {
   std::optional<Bytes> wait_for_reply(PendingReply reply);
 
   /// Each node that has failed a request, with the first reason.
-  const std::map<NodeId, std::string>& get_failed_nodes() const { return failed_nodes_; }
+  const std::map<NodeId, ArchiveFailure>& get_failed_nodes() const { return failed_nodes_; }
 
  protected:
   /// The reply is an ArchiveFailure if the shard is unreachable.
   virtual std::future<Blob> send_blob(ShardId shard, Blob request) = 0;
 
  private:
-  std::map<NodeId, std::string> failed_nodes_;
+  std::map<NodeId, ArchiveFailure> failed_nodes_;
 };
 
 /// What each shard knows about a stream.

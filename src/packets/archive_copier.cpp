@@ -48,7 +48,7 @@ class ArchiveCopier {
     if (const auto failure = caller_.get_failed_nodes().find(node); failure != caller_.get_failed_nodes().end()) {
       throw Error(ExitCode::kUnavailable,
                   fmt::format("the packets of node {} are not copied, because node {} has not answered: {}",
-                              nodes_[node_].name, nodes_[node].name, failure->second));
+                              nodes_[node_].name, nodes_[node].name, failure->second.message));
     }
   }
 

@@ -9,7 +9,7 @@ namespace eagerpipe {
 /// In ISO 8601 with nanoseconds; null for a time that is not bounded.
 nlohmann::ordered_json format_packet_time(int64_t time_ns);
 
-/// The manifest's `streams`, `flows`, `missing`, `dropped`, `problems` and `is_complete`; see docs/packets.md.
+/// The manifest's fields from `is_complete` on; see docs/packets.md.
 nlohmann::ordered_json describe_report(const PacketQuery& query, const QueryReport& report);
 
 /// One line for an element of `missing`.

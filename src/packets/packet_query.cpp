@@ -29,13 +29,13 @@ class QueryRunner {
 
   QueryReport run() && {
     query_.events ? read_flows(*query_.events) : read_streams();
-    // Each chunk is on two nodes. With fewer failures, only a gap shows that chunks are missing.
+    // Each chunk is on two nodes, so one that fails hides none.
     const auto& failed_nodes = caller_.get_failed_nodes();
     const bool is_incomplete = !report_.is_complete();
-    if (is_incomplete || (may_lack_unknown_chunks_ && failed_nodes.size() > 1)) {
-      for (const auto& [node, reason] : failed_nodes) {
-        report_.problems.push_back(
-            fmt::format("node {} has not answered: {}", caller_.get_map().nodes[node].name, reason));
+    for (const auto& [node, failure] : failed_nodes) {
+      const std::string& name = report_.unavailable_nodes.emplace_back(caller_.get_map().nodes[node].name);
+      if (is_incomplete || (may_lack_unknown_chunks_ && (failed_nodes.size() > 1 || failure.is_disabled))) {
+        report_.problems.push_back(fmt::format("node {} is unavailable: {}", name, failure.message));
       }
     }
     return std::move(report_);
@@ -218,8 +218,8 @@ ReassemblySettings fetch_reassembly_settings(ArchiveCaller& caller) {
     }
   }
   std::string message = "no ingress node serves packets";
-  for (const auto& [node, reason] : caller.get_failed_nodes() | std::views::take(kMaxNamedNodeCount)) {
-    message += fmt::format("; {}: {}", caller.get_map().nodes[node].name, reason);
+  for (const auto& [node, failure] : caller.get_failed_nodes() | std::views::take(kMaxNamedNodeCount)) {
+    message += fmt::format("; {}: {}", caller.get_map().nodes[node].name, failure.message);
   }
   throw Error(ExitCode::kUnavailable, message);
 }

@@ -25,6 +25,8 @@ struct QueryReport {
   std::map<StreamKey, StreamReport> streams;
   /// For each event, the records of its flow, before the other conditions.
   std::vector<uint64_t> flow_packet_counts;
+  /// They have failed a request, which need not have cost a packet.
+  std::vector<std::string> unavailable_nodes;
   /// Why packets may be missing that no range names.
   std::vector<std::string> problems;
 

@@ -28,10 +28,12 @@ struct ArchiveFailure {
 
   bool is_access_denied = false;
   std::string message;
+  /// The node has no archive, so no node keeps the chunks that it accepts as a primary.
+  bool is_disabled = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(is_access_denied, message);
+    archive(is_access_denied, message, is_disabled);
   }
 };
 

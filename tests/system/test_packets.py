@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 from capture_records import list_records, read_records
 from conftest import Cluster, ExitCode, parse_lines, run_eagerpipe, wait_until
+from node_processes import start_node
 from numbered_packets import PCAP_HEADER, PCAPNG_HEADER, build_record
 from packet_queries import (
     check_flow_records,
@@ -229,3 +230,23 @@ def test_manifest_lists_dropped_packets(start_cluster: StartCluster) -> None:
     answer = query_packets(cluster)
     assert (answer.exit_code, [drop["packet_count"] for drop in answer.manifest["dropped"]]) == (0, [7])
     assert "dropped 7 packets" in answer.messages and answer.manifest["is_complete"]
+
+
+def test_concurrent_queries_wait_and_none_fails(start_cluster: StartCluster, capture: Path, tmp_path: Path) -> None:
+    cluster = start_cluster(create_config())
+    cluster.run("send", "--chunk-bytes", 20_000, capture)
+    paths = [tmp_path / f"{index}.pcapng" for index in range(24)]
+    queries = [cluster.start("packets", "--output", path, stderr=subprocess.DEVNULL) for path in paths]
+    assert {query.wait(timeout=60) for query in queries} == {0}
+    assert len({path.read_bytes() for path in paths}) == 1
+
+
+def test_node_without_an_archive_makes_the_answer_incomplete(start_cluster: StartCluster, capture: Path) -> None:
+    cluster = start_cluster(create_config())
+    cluster.run("send", "--stream", "before", capture)
+    cluster.kill("ingress-0")
+    start_node(cluster, "ingress-0", "packets.limit_bytes=0")
+    cluster.wait_until_healthy()
+    answer = query_packets(cluster)
+    assert (answer.exit_code, answer.records) == (ExitCode.UNAVAILABLE, list_records(capture.read_bytes()))
+    assert answer.manifest["unavailable_nodes"] == ["ingress-0"] and "packets.limit_bytes is 0" in answer.messages
