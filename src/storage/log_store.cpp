@@ -103,14 +103,14 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
   }
   ensure_partition_count(partitions_.size());
   for (PartitionCopy& partition : partitions_) {
-    for (const auto& [index, entry] : partition.get_entries()) {
-      add_live_bytes(entry->record_position, get_record_bytes(*entry));
-      register_entry(*entry, entry->record_position);
-      for (const Extent& extent : entry->extents) {
+    partition.visit_entries([this](const Entry& entry) {
+      add_live_bytes(entry.record_position, get_record_bytes(entry));
+      register_entry(entry, entry.record_position);
+      for (const Extent& extent : entry.extents) {
         add_live_bytes(extent.position, extent.size);
-        register_entry(*entry, extent.position);
+        register_entry(entry, extent.position);
       }
-    }
+    });
   }
   for (uint64_t sequence = segments_.get_head_sequence(); sequence < get_sequence(segments_.get_end_position());
        ++sequence) {

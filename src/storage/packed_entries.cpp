@@ -68,6 +68,17 @@ void PackedEntries::list_last_indexes(EntryIndex end_index, size_t min_count, st
   }
 }
 
+void PackedEntries::visit_entries(absl::FunctionRef<void(const Entry&)> visitor) {
+  for (auto& [first_index, run] : runs_) {
+    for (cursor_.rewind(&run); cursor_.read_row();) {
+      if (!cursor_.is_removed()) {
+        visitor(cursor_.complete_entry());
+      }
+    }
+  }
+  cursor_.rewind(nullptr);
+}
+
 EntryPointer PackedEntries::copy_entry(EntryIndex index) {
   return index != 0 && find_next_index(index - 1) == index ? cursor_.create_entry() : nullptr;
 }

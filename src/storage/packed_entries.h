@@ -24,6 +24,8 @@ class PackedEntries {
   EntryIndex find_next_absent_index(EntryIndex index);
   /// Appends at least the last `min_count` indexes below `end_index` to `indexes`, in any order.
   void list_last_indexes(EntryIndex end_index, size_t min_count, std::vector<EntryIndex>& indexes);
+  /// `visitor` must not use this object.
+  void visit_entries(absl::FunctionRef<void(const Entry&)> visitor);
   EntryPointer copy_entry(EntryIndex index);
   EntryPointer take_entry(EntryIndex index);
 

@@ -210,14 +210,13 @@ void PackedRunCursor::append_row(const Entry& entry) {
   run_->absent_count += entry.is_absent ? 1 : 0;
 }
 
-EntryPointer PackedRunCursor::create_entry() const {
-  auto entry = std::make_shared<Entry>(entry_);
+const Entry& PackedRunCursor::complete_entry() {
   const ByteView metadata = get_metadata(templates_[template_index_]);
-  entry->fields.key = get_key();
-  entry->fields.partition = run_->partition;
-  entry->fields.metadata_bytes = metadata.size();
-  entry->tail.assign(metadata.begin(), metadata.end());
-  return entry;
+  entry_.fields.key = get_key();
+  entry_.fields.partition = run_->partition;
+  entry_.fields.metadata_bytes = metadata.size();
+  entry_.tail.assign(metadata.begin(), metadata.end());
+  return entry_;
 }
 
 bool PackedRunCursor::restore_row(const Entry& entry) {

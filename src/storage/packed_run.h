@@ -48,7 +48,9 @@ class PackedRunCursor {
   uint64_t get_key() const { return templates_[template_index_].key; }
   bool is_absent() const { return entry_.is_absent; }
   bool is_removed() const { return read_count_ == 0 || run_->removed_rows[read_count_ - 1]; }
-  EntryPointer create_entry() const;
+  /// The result is valid until the cursor moves.
+  const Entry& complete_entry();
+  EntryPointer create_entry() { return std::make_shared<Entry>(complete_entry()); }
   void remove_row();
   /// Undoes remove_row if the row equals `entry`, and returns whether it does.
   bool restore_row(const Entry& entry);
@@ -74,7 +76,7 @@ class PackedRunCursor {
   PackedRun* run_ = nullptr;
   size_t read_bytes_ = 0;
   size_t read_count_ = 0;
-  /// The current row, without what its template has.
+  /// The current row. Only complete_entry adds what its template has.
   Entry entry_;
   size_t template_index_ = 0;
   std::vector<Template> templates_;

@@ -91,6 +91,29 @@ PartitionCopy::EntrySnapshot PartitionCopy::peek_next_entry(EntryIndex index) co
   return precedes(packed_index, unpacked) ? packed_->copy_entry(packed_index) : std::move(unpacked);
 }
 
+void PartitionCopy::visit_entries(absl::FunctionRef<void(const Entry&)> visitor) const {
+  if (packed_ != nullptr) {
+    packed_->visit_entries(visitor);
+  }
+  for (const auto& [index, entry] : entries_) {
+    visitor(*entry);
+  }
+  for (const RecentEntry& recent : recent_entries_) {
+    visitor(*recent.entry);
+  }
+}
+
+std::vector<EntryPointer> PartitionCopy::list_releasing_entries() const {
+  // Such entries are never packed.
+  std::vector<EntryPointer> releasing_entries;
+  for (EntryPointer entry = find_next_unpacked_entry(0); entry; entry = find_next_unpacked_entry(entry->fields.index)) {
+    if (entry->fields.release_count > 0) {
+      releasing_entries.push_back(entry);
+    }
+  }
+  return releasing_entries;
+}
+
 std::vector<EntryIndex> PartitionCopy::list_last_indexes(EntryIndex end_index, size_t max_count) const {
   move_recent_entries();
   std::vector<EntryIndex> indexes;

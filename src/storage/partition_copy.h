@@ -74,6 +74,11 @@ class PartitionCopy {
 
   /// Starts after `index`.
   EntryScan get_entries(EntryIndex index = 0) const { return {*this, index}; }
+  /// Visits the live entries in any order, several times faster than get_entries. `visitor` must not use the copy's
+  /// methods.
+  void visit_entries(absl::FunctionRef<void(const Entry&)> visitor) const;
+  /// The live entries that release others, in index order.
+  std::vector<EntryPointer> list_releasing_entries() const;
   /// Like find_next_entry, but unpacks nothing.
   EntrySnapshot peek_next_entry(EntryIndex index) const;
   /// Returns the last `max_count` indexes of live entries below `end_index`, in descending order.

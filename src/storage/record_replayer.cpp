@@ -112,13 +112,10 @@ void RecordReplayer::complete_partitions() {
 
 /// A copy of an entry can follow the entry that releases it, so releases are applied again after the last record.
 void RecordReplayer::apply_committed_releases(PartitionCopy& partition) {
-  std::vector<EntryPointer> releasing_entries;
-  for (const auto& [index, entry] : partition.get_entries()) {
-    if (index <= partition.header.committed_index && entry->fields.release_count > 0) {
-      releasing_entries.push_back(partition.find_entry(index));
+  for (const EntryPointer& entry : partition.list_releasing_entries()) {
+    if (entry->fields.index > partition.header.committed_index) {
+      break;
     }
-  }
-  for (const EntryPointer& entry : releasing_entries) {
     bool is_late = false;
     partition.apply_releases(*entry, [&](EntryPointer released) {
       is_late |= released->record_position > entry->record_position;
@@ -234,12 +231,15 @@ void RecordReplayer::apply_logged_commit(PartitionId id) {
 }
 
 void RecordReplayer::attach_payloads(PartitionCopy& partition) {
-  std::vector<EntryIndex> reclaimed_indexes;
-  for (const auto& [index, snapshot] : partition.get_entries()) {
-    partition.used_bytes += snapshot->get_charge();
-    if (snapshot->is_absent || has_final_extents(*snapshot)) {
-      continue;
+  std::vector<EntryIndex> incomplete_indexes;
+  partition.visit_entries([&](const Entry& entry) {
+    partition.used_bytes += entry.get_charge();
+    if (!entry.is_absent && !has_final_extents(entry)) {
+      incomplete_indexes.push_back(entry.fields.index);
     }
+  });
+  std::vector<EntryIndex> reclaimed_indexes;
+  for (const EntryIndex index : incomplete_indexes) {
     const EntryPointer entry = partition.find_entry(index);
     const auto [payload_bytes, is_damaged] = attach_extents(*entry);
     if (payload_bytes == entry->fields.payload_bytes) {
