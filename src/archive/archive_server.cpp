@@ -33,7 +33,8 @@ std::string find_reassembly_settings(const ClusterMap& map) {
 Blob describe_failure(const std::runtime_error& exception) {
   const auto* error = dynamic_cast<const Error*>(&exception);
   const ExitCode code = error == nullptr ? ExitCode::kFailure : error->get_exit_code();
-  return {ArchiveFailure::kType, encode(ArchiveFailure{code == ExitCode::kAccessDenied, exception.what(), code == ExitCode::kBadConfiguration})};
+  return {ArchiveFailure::kType, encode(ArchiveFailure{code == ExitCode::kAccessDenied, exception.what(),
+                                                       code == ExitCode::kBadConfiguration})};
 }
 
 }  // namespace
@@ -45,8 +46,7 @@ class ArchiveServer::Session final : public std::enable_shared_from_this<Session
         link_(std::move(link)),
         request_task_(server.context_.loop, [this] { take_request(); }),
         sender_(
-            server.context_.loop, server.context_.pool, *link_, [this] { resume_tenant(); },
-            [this] { close(); }) {
+            server.context_.loop, server.context_.pool, *link_, [this] { resume_tenant(); }, [this] { close(); }) {
     link_->set_handler(*this);
   }
 
@@ -148,6 +148,11 @@ class ArchiveServer::Session final : public std::enable_shared_from_this<Session
         return read_chunks(decode<ReadChunks>(request.bytes), time_s);
       case StoreChunks::kType:
         return store_chunks(std::move(request.bytes), time_s);
+      case GetStartTime::kType:
+        return server_.archive_->submit_query(
+            false,
+            create_job(request.type, [](const ArchiveStore& store) { return encode(store.get_status().start_time_s); }),
+            create_completion());
       case GetReassemblySettings::kType:
         *replies_.back() = {{request.type, encode(find_reassembly_settings(server_.context_.map.get()))}, true};
         return send_replies();

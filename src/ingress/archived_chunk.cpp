@@ -33,7 +33,8 @@ std::optional<StreamChunk> parse_chunk(ByteView metadata) {
 /// A tombstone counts as an empty chunk after the last, which it confirms for a holder that has missed that commit.
 std::optional<StreamChunk> parse_tombstone(const StreamRecord& record) {
   const StreamPosition& position = record.final_position;
-  if (record.finish_time_s == 0 || record.is_aborted) {
+  // A record that was restored from a packed tombstone has neither its creation time nor its lanes.
+  if (record.finish_time_s == 0 || record.is_aborted || record.creation_time_s == 0) {
     return std::nullopt;
   }
   return StreamChunk{record.get_archive_key(),

@@ -70,8 +70,13 @@ Json describe_report(const PacketQuery& query, const QueryReport& report) {
     flows.emplace_back(describe_stream(event.stream))
         .update({{"flow_id", event.flow_id}, {"packet_count", report.flow_packet_counts[index]}});
   }
-  return {{"is_complete", report.is_complete()}, {"missing", std::move(missing)}, {"problems", report.problems}, {"unavailable_nodes", report.unavailable_nodes},
-          {"dropped", std::move(dropped)},       {"streams", std::move(streams)}, {"flows", std::move(flows)}};
+  return {{"is_complete", report.is_complete()},
+          {"missing", std::move(missing)},
+          {"problems", report.problems},
+          {"unavailable_nodes", report.unavailable_nodes},
+          {"dropped", std::move(dropped)},
+          {"streams", std::move(streams)},
+          {"flows", std::move(flows)}};
 }
 
 std::string format_missing_range(const Json& range) {

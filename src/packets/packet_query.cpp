@@ -29,12 +29,10 @@ class QueryRunner {
 
   QueryReport run() && {
     query_.events ? read_flows(*query_.events) : read_streams();
-    // Each chunk is on two nodes, so one that fails hides none.
-    const auto& failed_nodes = caller_.get_failed_nodes();
-    const bool is_incomplete = !report_.is_complete();
-    for (const auto& [node, failure] : failed_nodes) {
+    const bool is_incomplete = !report_.is_complete() || may_lack_unlisted_chunks();
+    for (const auto& [node, failure] : caller_.get_failed_nodes()) {
       const std::string& name = report_.unavailable_nodes.emplace_back(caller_.get_map().nodes[node].name);
-      if (is_incomplete || (may_lack_unknown_chunks_ && (failed_nodes.size() > 1 || failure.is_disabled))) {
+      if (is_incomplete) {
         report_.problems.push_back(fmt::format("node {} is unavailable: {}", name, failure.message));
       }
     }
@@ -42,8 +40,30 @@ class QueryRunner {
   }
 
  private:
+  /// A chunk is stored on two nodes, so one failed node hides none unless the other one has lost its archive since.
+  bool may_lack_unlisted_chunks() {
+    const auto& failed_nodes = caller_.get_failed_nodes();
+    if (!min_unlisted_time_ns_ || failed_nodes.empty()) {
+      return false;
+    }
+    std::vector<ArchiveCaller::PendingReply> replies;
+    for (const ShardId shard : caller_.list_shards()) {
+      if (!failed_nodes.contains(shard.node)) {
+        replies.push_back(caller_.send_request(shard, GetStartTime{}));
+      }
+    }
+    // A chunk is stored after its packets were captured.
+    const int64_t min_time_s = *min_unlisted_time_ns_ / 1'000'000'000;
+    const bool has_later_start = std::ranges::any_of(replies, [&](ArchiveCaller::PendingReply& pending) {
+      const std::optional<Bytes> reply = caller_.wait_for_reply(std::move(pending));
+      const int64_t start_time_s = reply ? decode<GetStartTime::Reply>(*reply) : 0;
+      return start_time_s == 0 || start_time_s >= min_time_s;
+    });
+    return has_later_start || failed_nodes.size() > 1 || failed_nodes.begin()->second.is_disabled;
+  }
+
   void read_streams() {
-    may_lack_unknown_chunks_ = true;
+    min_unlisted_time_ns_ = query_.filter.times.min_ns;
     const Streams streams = list_streams(caller_, caller_.list_shards(), {query_.tenant, query_.stream_name});
     if (streams.empty() && !query_.stream_name.empty()) {
       report_.problems.push_back(fmt::format("no node has packets of a stream {:?}", query_.stream_name));
@@ -150,7 +170,10 @@ class QueryRunner {
       StreamReport& report = begin_stream(stream);
       const FlowSearchResult result = search_flows(*source, own, query_.reassembly_settings, report);
       std::ranges::copy(result.record_counts, std::back_inserter(report_.flow_packet_counts));
-      may_lack_unknown_chunks_ |= result.reaches_tail;
+      if (result.reaches_tail) {
+        min_unlisted_time_ns_ =
+            std::min(min_unlisted_time_ns_.value_or(INT64_MAX), std::ranges::min(own, {}, &FlowEvent::time_ns).time_ns);
+      }
       check_flow_counts(own, result, report);
       std::vector<uint64_t> sequences;
       std::ranges::transform(result.records, std::back_inserter(sequences), &RecordPosition::sequence);
@@ -201,8 +224,8 @@ class QueryRunner {
   PacketFilter& filter_;
   PcapngWriter& writer_;
   const ReadContext context_;
-  /// The query may select chunks after the last ones that the nodes have listed.
-  bool may_lack_unknown_chunks_ = false;
+  /// The earliest packet time that the query may select in chunks after the last ones that the nodes have listed.
+  std::optional<int64_t> min_unlisted_time_ns_;
   QueryReport report_;
 };
 

@@ -192,13 +192,21 @@ def test_full_archive_expires_its_oldest_packets(start_cluster: StartCluster, la
     original = read_records(large_capture.read_bytes())
 
     answer = query_packets(cluster)
-    (missing,) = answer.manifest["missing"]
-    assert (answer.exit_code, missing["reason"], missing["first_offset"]) == (ExitCode.UNAVAILABLE, "expired", 0)
-    assert "expired" in answer.messages and 10_000_000 < missing["end_offset"] < 27_000_000
-    assert answer.records == [record for offset, record in original.items() if offset >= missing["end_offset"]]
-    assert fetch_records(cluster, "--since", format_time(answer.records[0].time_ns + 2 * 10**9))
+    # A node that had the stream only briefly keeps its chunks for longer, so there may be several ranges.
+    ranges = [range(missing["first_offset"], missing["end_offset"]) for missing in answer.manifest["missing"]]
+    assert {missing["reason"] for missing in answer.manifest["missing"]} == {"expired"}
+    assert answer.exit_code == ExitCode.UNAVAILABLE and "expired" in answer.messages
+    assert 10_000_000 < ranges[-1].stop < 27_000_000
+    assert answer.records == [
+        record for offset, record in original.items() if not any(offset in range_ for range_ in ranges)
+    ]
+    start_time_ns = next(record.time_ns for offset, record in original.items() if offset >= ranges[-1].stop)
+    assert fetch_records(cluster, "--since", format_time(start_time_ns + 2 * 10**9))
 
-    first = min(flows, key=lambda flow: flow["flow"]["last_offset"])
+    longest = max(ranges, key=len)
+    first = next(
+        flow for flow in flows if flow["flow"]["first_offset"] in longest and flow["flow"]["last_offset"] in longest
+    )
     for event in (first, make_alert(first)):
         expired = query_packets(cluster, events=[event])
         assert (expired.exit_code, expired.records) == (ExitCode.UNAVAILABLE, [])

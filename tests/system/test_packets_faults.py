@@ -1,6 +1,7 @@
 """Retained packets survive the faults that accepted chunks survive, and planned work."""
 
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 import pytest
 from capture_records import Record, read_records
 from conftest import Cluster, ExitCode, run_eagerpipe, wait_until
-from node_processes import list_names
+from node_processes import list_names, start_node
 from packet_queries import check_flow_records, create_config, fetch_records, make_alert, query_packets, select_events
 
 STREAM_COUNT = 6
@@ -68,7 +69,8 @@ def test_packets_survive_restarts_and_then_any_one_disk(
     for name in names:
         cluster.wait_until_healthy()
         cluster.kill(name)
-        assert fetch_records(cluster) == expected, name
+        answer = query_packets(cluster)
+        assert (answer.records, answer.manifest["missing"]) == (expected, []), name
         cluster.up()
     cluster.wait_until_healthy()
     cluster.kill(names[1], lose_disk=True)
@@ -117,5 +119,37 @@ def test_drain_leaves_two_copies_on_other_nodes(
 
     expected = list_all_records(captures)
     for name in names:
-        with hide_archive(cluster, name):
-            assert fetch_records(cluster) == expected, name
+        cluster.kill(name)
+        answer = query_packets(cluster)
+        assert (answer.records, answer.manifest["missing"]) == (expected, []), name
+        start_node(cluster, name)
+        cluster.wait_until_healthy()
+
+
+def test_node_that_is_down_may_have_the_only_copy(start_cluster: Callable[..., Cluster], captures: list[Path]) -> None:
+    cluster = start_cluster(create_config())
+    *wiped_names, last_name = list_names(cluster, "ingress")
+    cluster.run("send", "--chunk-bytes", 50_000, *captures)
+    cluster.read_results(STREAM_COUNT)
+    cluster.kill(last_name)
+    answer = query_packets(cluster, "--since", "2100-01-01T00:00:00")
+    assert (answer.exit_code, answer.manifest["unavailable_nodes"]) == (0, [last_name])
+    cluster.up()
+
+    for name in wiped_names:
+        cluster.wait_until_healthy()
+        cluster.kill(name, lose_disk=True)
+        cluster.up()
+    cluster.wait_until_healthy()
+    cluster.kill(last_name)
+    answer = query_packets(cluster)
+    assert answer.exit_code == ExitCode.UNAVAILABLE and last_name in answer.manifest["problems"][0]
+
+
+def test_second_send_of_lanes_keeps_their_packets(start_cluster: Callable[..., Cluster], captures: list[Path]) -> None:
+    cluster = start_cluster(create_config())
+    cluster.run("send", "--lanes", 2, captures[0])
+    cluster.read_results(1)
+    time.sleep(2)  # The tombstone is packed.
+    cluster.run("send", "--lanes", 2, captures[0])
+    assert fetch_records(cluster) == list_all_records(captures[:1])
