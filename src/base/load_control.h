@@ -77,8 +77,6 @@ struct LoadControl {
   /// The range of the fraction of its share by which a shard's load may deviate without moves.
   double imbalance_tolerance = 0.03;
   double max_imbalance_tolerance = 0.3;
-  /// Moves start once a shard's accumulated excess equals its share for this long, which is about a move's pause.
-  Duration partition_move_cost = 40ms;
   /// A move costs an epoch and reconnections whatever its load is. So it counts as at least this much of a mean
   /// partition, and one with less does not repay that cost.
   double min_move_load = 0.5;

@@ -1,6 +1,7 @@
 #include "controller/controller.h"
 
 #include <algorithm>
+#include <bit>
 
 #include <spdlog/spdlog.h>
 
@@ -17,15 +18,17 @@ namespace {
 constexpr uint32_t kEpochMargin = 1000 * kTermsPerEpoch;
 /// A new leader copies the map for each delta that it applies, which takes milliseconds with a large model.
 constexpr size_t kMaxStoredDeltaCount = 500;
-/// A leader ignores an attachment of another format. That of version 0.1.0 has format 1, or is empty.
-constexpr uint8_t kAttachmentFormatVersion = 2;
+/// A leader ignores an attachment of another format. Earlier releases wrote formats 1 and 2, or none.
+constexpr uint8_t kAttachmentFormatVersion = 3;
 /// Long enough for two standbys to campaign in turn.
 constexpr Duration kHandoverDuration = 3s;
 /// Bounds the time without a leader if the standby that hears more nodes cannot reach the store.
 constexpr Duration kMinHandoverInterval = 30s;
-/// The holders' planned changes of a primary or backup enter the map this often. Clients that only read the map wait
-/// for that.
-constexpr Duration kAdoptionInterval = 2s;
+/// The holders' planned changes of a primary or backup enter the map in one of this many move rounds. Clients that only
+/// read the map wait for that.
+constexpr size_t kRoundsPerAdoption = 8;
+/// Every node applies each map version, so moves for load wait one round for each this many nodes, up to an adoption.
+constexpr size_t kNodesPerRound = 25;
 
 bool has_failed(const NodeInfo& before, const NodeInfo& after) {
   return before.is_running() && (!after.is_running() || after.incarnation != before.incarnation);
@@ -120,10 +123,7 @@ void Controller::tick() {
   const bool is_move_round = membership_.get_time() >= next_move_time_;
   if (is_move_round) {
     next_move_time_ = membership_.get_time() + kLoadControl.move_interval;
-  }
-  is_adoption_round_ = membership_.get_time() >= next_adoption_time_;
-  if (is_adoption_round_) {
-    next_adoption_time_ = membership_.get_time() + kAdoptionInterval;
+    ++move_round_count_;
   }
   bool is_changed = update_identity();
   is_changed |= adjust_map_clock(draft_, loop_);
@@ -358,7 +358,10 @@ PendingProbe Controller::start_probe(ShardId shard, ProbeRequest request) {
 
 bool Controller::plan_role(LogRole& role, bool is_move_round) {
   RoleView view = update_role_view(role);
-  view.adopts_planned_changes = is_adoption_round_;
+  const size_t planning_period =
+      std::bit_floor(std::clamp<size_t>(draft_.nodes.size() / kNodesPerRound, 1, kRoundsPerAdoption));
+  view.adopts_planned_changes = is_move_round && move_round_count_ % kRoundsPerAdoption == 0;
+  view.is_planning_round = planning_period == 1 || (is_move_round && move_round_count_ % planning_period == 0);
   std::vector<PartitionInfo>& partitions = draft_.*role.partitions;
   if (partitions.front().epoch == 0) {
     role.failure_version = draft_.version + 1;

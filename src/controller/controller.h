@@ -194,8 +194,7 @@ class Controller : private MapStoreHandler {
   std::deque<PendingReply> pending_replies_;
   std::optional<PipelineRequest> pipeline_request_;
   Duration next_move_time_{};
-  Duration next_adoption_time_{};
-  bool is_adoption_round_ = false;
+  size_t move_round_count_ = 0;
   Timer tick_timer_;
 };
 

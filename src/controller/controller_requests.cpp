@@ -226,11 +226,11 @@ nlohmann::json Controller::get_status() const {
     for (size_t id = 0; id < draft_.nodes.size(); ++id) {
       if (const std::string reason = role.health.describe_impairment(id); !reason.empty()) {
         impaired_nodes[draft_.nodes[id].name] = reason;
-      } else if (const auto weights = role.health.get_weights(id); !weights.empty()) {
-        shard_weights[draft_.nodes[id].name] = weights;
+      } else if (const double weight = role.health.get_weight(id); weight < 1) {
+        shard_weights[draft_.nodes[id].name] = std::vector(draft_.nodes[id].shards.size(), weight);
       }
     }
-    for (const auto& [pair, state] : role.health.get_slow_pairs()) {
+    for (const NodePair& pair : role.health.get_pair_health().list_slow_pairs()) {
       slow_pairs.push_back(
           nlohmann::json::array({draft_.nodes.at(pair.first).name, draft_.nodes.at(pair.second).name}));
     }
@@ -289,7 +289,7 @@ std::vector<std::string> Controller::list_problems() const {
     std::ranges::move(membership_.list_problems(draft_), std::back_inserter(problems));
     std::ranges::move(link_faults_.list_problems(draft_), std::back_inserter(problems));
     for (const LogRole& role : roles_) {
-      for (const NodeId node : role.health.get_isolated_nodes()) {
+      for (const NodeId node : role.health.get_pair_health().get_isolated_nodes()) {
         problems.push_back(fmt::format(
             "node {} can hold no partition, because replication with each other node of its role has stalled; "
             "check its network.advertise and its firewall",

@@ -26,9 +26,9 @@ struct Exclusion {
   /// It is not stored, because it changes with every probe.
   Duration next_probe_time{};
 
-  void record_fault(Duration now) {
+  void record_fault(Duration now, Duration min_duration = kLoadControl.min_holder_exclusion) {
     if (now >= end_time) {
-      duration = std::clamp(2 * duration, kLoadControl.min_holder_exclusion, kLoadControl.max_holder_exclusion);
+      duration = std::clamp(2 * duration, min_duration, kLoadControl.max_holder_exclusion);
     }
     restart(now);
   }

@@ -1,7 +1,6 @@
 #include "controller/holder_health.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
@@ -9,12 +8,26 @@
 namespace eagerpipe {
 namespace {
 
-/// A weight is a divisor. A shard with this one gets almost nothing.
+/// A weight is a divisor. A node with this one gets almost nothing.
 constexpr double kMinWeight = 0.01;
 /// A lowered weight holds for at least kWeightHoldTime, and then rises by kWeightStep per kWeightStepInterval.
 constexpr Duration kWeightHoldTime = 30s;
 constexpr double kWeightStep = 0.25;
 constexpr Duration kWeightStepInterval = 10s;
+/// A node whose weight is not worth keeping is emptied by planned moves if its delay is shorter. An impairment would
+/// start all of its backfills at once, which makes other nodes the next outliers.
+constexpr Duration kMinImpairingDelay = 100ms;
+/// Flow control keeps the delay of a saturated primary short, and the rest of the queue is at the taps or in the
+/// ingress log. So this delay is added if all of its load is late. A slow stage or path makes only some of it late.
+constexpr Duration kLateStreamDelay = 500ms;
+/// A shard is congested without any delay if this part of its load falls behind at the taps.
+constexpr double kMinLaggingFraction = 0.3;
+/// Three holders take the load off a slow one within seconds, so its delay counts this many times less, and 70 ms
+/// lowers a weight only after half a minute. A longer delay than the second value holds up the handovers too.
+constexpr int kHandoverDiscount = 3;
+constexpr Duration kMaxDiscountedDelay = 200ms;
+/// From its first fault until the first probe, if the other nodes lack capacity.
+constexpr Duration kUrgentProbeDelay = 2s;
 
 /// How many more running nodes may be impaired; negative if too many are. At least two, and half, stay healthy.
 int count_expendable_nodes(const RoleView& view) {
@@ -29,63 +42,28 @@ int count_expendable_nodes(const RoleView& view) {
   return healthy_count - std::max(2, (running_count + 1) / 2);
 }
 
-std::vector<NodeId> list_isolated_nodes(const RoleView& view) {
-  std::map<NodeId, size_t> stalled_counts;
-  for (const auto& [pair, state] : view.slow_pairs) {
-    if (state == PairState::kStalled && view.is_eligible(pair.first) && view.is_eligible(pair.second)) {
-      ++stalled_counts[pair.first];
-      ++stalled_counts[pair.second];
-    }
-  }
-  size_t eligible_count = 0;
-  for (size_t node = 0; node < view.nodes.size(); ++node) {
-    eligible_count += view.is_eligible(node) ? 1 : 0;
-  }
-  std::vector<NodeId> nodes;
-  for (const auto& [node, stalled_count] : stalled_counts) {
-    if (stalled_count + 1 == eligible_count) {
-      nodes.push_back(node);
-    }
-  }
-  return nodes;
-}
-
-double compute_mean(const std::vector<double>& values) {
-  return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
-}
-
-/// The longest delay that `node` causes any primary.
-Duration find_max_follower_delay(const RoleView& view, NodeId node) {
-  Duration delay{};
+/// Whether a primary has waited for `node` for so long that it no longer replicates.
+bool stalls_primary(const RoleView& view, NodeId node) {
+  bool is_stalled = false;
   view.visit_reports([&](ShardId /*primary*/, const LogReport& report) {
     for (const FollowerDelay& follower : report.follower_delays) {
-      delay = follower.shard.node == node ? std::max(delay, follower.delay) : delay;
+      is_stalled |= follower.shard.node == node && follower.delay >= kStalledLinkDelay;
     }
   });
-  return delay;
+  return is_stalled;
 }
 
 /// A node below `min_holder_weight` is eligible only because the role could not lose it, so it is not healthy.
 /// Nor is one that stalls a primary: between two serving nodes no delay can be attributed, so no weight falls.
 bool are_all_others_healthy(const RoleView& view, NodeId node) {
   for (size_t id = 0; id < view.nodes.size(); ++id) {
-    if (id == node || view.nodes[id].role != view.role || view.nodes[id].state == NodeState::kRemoved) {
-      continue;
-    }
-    const std::vector<double>& weights = view.observations[id].weights;
-    const bool is_slow = (!weights.empty() && compute_mean(weights) < kLoadControl.min_holder_weight) ||
-                         find_max_follower_delay(view, id) >= kLoadControl.ejection_time;
-    if (!view.is_eligible(id) || is_slow) {
+    if (id != node && view.nodes[id].role == view.role && view.nodes[id].state != NodeState::kRemoved &&
+        (!view.is_eligible(id) || view.observations[id].weight < kLoadControl.min_holder_weight ||
+         stalls_primary(view, id))) {
       return false;
     }
   }
   return true;
-}
-
-/// Such a node has no spare capacity.
-bool has_delayed_shard(const RoleView& view, NodeId node) {
-  return std::ranges::count(view.congested_shards, node, &ShardId::node) > 0 ||
-         std::ranges::count(view.delayed_shards, node, &ShardId::node) > 0;
 }
 
 /// What `shard` has recently served in its busier direction, where 1 is the share of a shard with weight 1.
@@ -99,21 +77,15 @@ double compute_served_share(const RoleView& view, const std::vector<PartitionInf
   return std::max(primary_load, copy_load / 2) * view.sum_weights() / static_cast<double>(partitions.size());
 }
 
-/// An idle shard keeps weight 1 however slow its node's disk or ports are, so it does not count.
-double compute_mean_used_weight(const RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node,
-                                std::span<const double> weights) {
-  std::vector<double> used_weights;
-  for (size_t index = 0; index < weights.size(); ++index) {
-    bool is_used = weights[index] < 1;
-    for (size_t id = 0; id < partitions.size() && !is_used; ++id) {
-      is_used = view.load->get_recent(id) > view.load->idle_load &&
-                partitions[id].lists_copy({node, static_cast<uint16_t>(index)});
-    }
-    if (is_used) {
-      used_weights.push_back(weights[index]);
-    }
+/// The part of a primary's load in the partitions that satisfy `predicate`.
+double compute_load_fraction(const LogReport& report, auto predicate) {
+  double total_bytes_per_s = 1;
+  double matching_bytes_per_s = 0;
+  for (const PartitionLoad& load : report.partition_loads) {
+    total_bytes_per_s += static_cast<double>(load.bytes_per_s);
+    matching_bytes_per_s += predicate(load) ? static_cast<double>(load.bytes_per_s) : 0;
   }
-  return used_weights.empty() ? 1 : compute_mean(used_weights);
+  return matching_bytes_per_s / total_bytes_per_s;
 }
 
 /// What a shard with weight 1 writes, receives and sends.
@@ -129,6 +101,8 @@ bool HolderHealth::update(RoleView& view, const std::vector<PartitionInfo>& part
                           const ProbeStarter& start_probe) {
   const Duration elapsed = std::clamp<Duration>(now - std::exchange(now_, now), 0s, kLoadControl.move_interval);
   has_new_impairment_ = has_unreplaced_failure_ = false;
+  view.has_standbys =
+      std::ranges::any_of(partitions, [](const PartitionInfo& partition) { return !partition.standbys.empty(); });
   publish(view);
   for (size_t node = 0; node < view.nodes.size(); ++node) {
     if (view.nodes[node].role == view.role) {
@@ -145,22 +119,18 @@ bool HolderHealth::update(RoleView& view, const std::vector<PartitionInfo>& part
   for (const auto& [shard, delay] : delays.shards) {
     review_shard(view, partitions, delays, shard, elapsed);
   }
-  if (const auto end = pair_health_.update(view, partitions, delays, now, elapsed, start_probe)) {
-    // It carries what is left of the link's load, and `achieved_fraction` of the whole load again.
-    const double factor =
-        end->achieved_fraction == 0 ? 0 : (pair_health_.compute_served_fraction(view) + end->achieved_fraction) / 2;
-    const std::string reason = "a probe shows that it delays replication";
-    lower_weight(view, end->shard, view.get_weight(end->shard) * factor, reason);
-    impair_if_slow(view, partitions, end->shard.node, reason);
+  const bool has_new_slow_pair = pair_health_.update(view, delays, now, elapsed, start_probe);
+  if (const NodeId node = pair_health_.get_slow_primary(); node != kNoNode) {
+    lower_weight(view, node, 0, "it replicated slowly to each of its followers");
   }
-  for (const auto& [node, record] : records_) {
-    review_probes(view, partitions, node, delays, start_probe);
+  const double full_bytes_per_s = compute_full_bytes_per_s(view, partitions.size());
+  for (auto& [node, record] : records_) {
+    const bool is_recent = now < record.exclusion.end_time + kWeightHoldTime;
+    record.required_bytes_per_s = std::max(full_bytes_per_s, is_recent ? record.required_bytes_per_s : 0);
+    view.observations[node].is_impaired ? review_exclusion(view, node, delays, start_probe) : raise_weight(view, node);
   }
   publish(view);
-  normalize_weights(view);
-  isolated_nodes_ = list_isolated_nodes(view);
-  const auto previous_pairs = std::exchange(slow_pairs_, view.slow_pairs);
-  return has_new_impairment_ || !std::ranges::includes(previous_pairs, slow_pairs_);
+  return has_new_impairment_ || has_new_slow_pair;
 }
 
 HolderHealth::Record& HolderHealth::find_or_add_record(const RoleView& view, NodeId node) {
@@ -192,157 +162,120 @@ void HolderHealth::follow_membership(RoleView& view, NodeId node) {
     const bool may_flap = record.state == State::kDown && (!has_restarted || record.down_count > 1);
     record.state = may_flap && observation.has_no_copies ? State::kSpare : State::kServing;
     record.exclusion.restart(now_);
-    record.weights.clear();
+    record.weight = 1;
     record.probes.clear();
   }
   if (info.state == NodeState::kRemoved ||
-      (record.state == State::kServing && record.weights.empty() && record.exclusion.is_expired(now_))) {
+      (record.state == State::kServing && record.weight == 1 && record.exclusion.is_expired(now_))) {
     records_.erase(node);
-    observation.weights.clear();
+    observation.weight = 1;
   }
 }
 
-void HolderHealth::publish(RoleView& view) const {
+void HolderHealth::publish(RoleView& view) {
   for (const auto& [node, record] : records_) {
     NodeObservation& observation = view.observations[node];
     observation.is_impaired =
         view.nodes[node].is_running() && (record.state == State::kSpare || record.state == State::kImpaired);
     observation.still_replicates = observation.is_impaired && record.still_replicates;
-    observation.weights = record.weights;
   }
-}
-
-/// Weights are relative. In a role near its limit each shard is an outlier in turn, and none may be impaired for that.
-void HolderHealth::normalize_weights(RoleView& view) {
-  double max_weight = 0;
+  // Weights are relative. In a role near its limit each node is an outlier in turn, and none may be impaired for that.
+  double max_weight = kMinWeight;
   for (size_t node = 0; node < view.nodes.size(); ++node) {
-    if (const std::vector<double>& weights = view.observations[node].weights; view.is_eligible(node)) {
-      max_weight = std::max(max_weight, weights.empty() ? 1 : std::ranges::max(weights));
-    }
+    max_weight = std::max(max_weight, view.is_eligible(node) ? get_weight(node) : 0);
   }
   for (auto& [node, record] : records_) {
-    if (max_weight < 1 && view.is_eligible(node)) {
-      std::ranges::for_each(record.weights, [max_weight](double& weight) { weight /= max_weight; });
-      record.weights.resize(std::ranges::min(record.weights) < 1 ? record.weights.size() : 0);
-      view.observations[node].weights = record.weights;
-    }
+    record.weight /= view.is_eligible(node) ? max_weight : 1;
+    view.observations[node].weight = record.weight;
   }
 }
 
 void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>& partitions, const RoleDelays& delays,
                                 ShardId shard, Duration elapsed) {
   const NodeObservation& observation = view.observations[shard.node];
-  const auto [delay, write_delay] = delays.shards.at(shard);
-  const bool is_slow = delay > delays.max_delay;
-  auto& [evidence, reviewed_delay] = slow_shards_[shard];
-  reviewed_delay = !evidence.is_slow() && !is_slow ? 0s : reviewed_delay;
   const LogReport& report = observation.reports[shard.index];
-  evidence.record_delay(delay - delays.max_delay, is_slow && has_late_streams(view, shard), elapsed);
-  if (is_slow) {
-    view.congested_shards.insert(shard);
+  const Duration delay = delays.shards.at(shard);
+  DelayEvidence& evidence = evidence_[shard];
+  const auto is_lagging = [](const PartitionLoad& load) { return load.lag != PartitionLag::kNone; };
+  const auto is_late = [&](const PartitionLoad& load) {
+    return is_lagging(load) || view.backlogged_partitions.contains(load.partition);
+  };
+  Duration excess_delay = delay - delays.max_delay;
+  if (excess_delay > 0s) {
+    const double late_fraction = report.overload == Overload::kIngress ? 1 : compute_load_fraction(report, is_late);
+    excess_delay += from_seconds(late_fraction * late_fraction * to_seconds(kLateStreamDelay));
   }
-  if (view.is_overloaded && delay >= std::max(delays.median_delay, delays.usual_delay)) {
-    view.delayed_shards.insert(shard);
+  const Duration severe_delay = std::max<Duration>(delay - delays.max_delay - kMaxDiscountedDelay, 0s);
+  evidence.record_delay(severe_delay + (excess_delay - severe_delay) / (view.has_standbys ? kHandoverDiscount : 1),
+                        elapsed);
+  if (excess_delay > 0s || compute_load_fraction(report, is_lagging) > kMinLaggingFraction) {
+    view.congested_shards.insert(shard);
   }
   if (observation.is_impaired || !observation.is_confirmed) {
     return;
   }
-  if (view.is_overloaded && to_seconds(std::max(delay, report.last_write_duration)) * kLoadControl.outlier_ratio <
-                                to_seconds(delays.usual_delay)) {
-    view.underused_shards.insert(shard);
-  }
-  const auto describe_delay = [delay = delay] { return fmt::format("it delayed replication by {} ms", delay / 1ms); };
+  const auto describe_delay = [delay] { return fmt::format("it delayed replication by {} ms", delay / 1ms); };
+  const auto serves_little = [&] {
+    return compute_served_share(view, partitions, shard) < kLoadControl.min_holder_weight * observation.weight;
+  };
   if (!report.disk_error.empty()) {
-    lower_weight(view, shard, 0, "its disk had an error: " + report.disk_error);
+    lower_weight(view, shard.node, 0, "its disk had an error: " + report.disk_error);
   } else if (delay >= delays.stall_delay && observation.heartbeat_delay < delay &&
-             (!view.is_overloaded || compute_served_share(view, partitions, shard) <
-                                         kLoadControl.min_holder_weight * view.get_weight(shard))) {
-    lower_weight(view, shard, 0, describe_delay());
+             (!view.is_overloaded || serves_little())) {
+    lower_weight(view, shard.node, 0, describe_delay());
   } else if (!observation.link_error.empty() || (!report.role_error.empty() && !observation.has_cut_off_peer)) {
-    // If the whole role answers this late, the links of each node time out in turn, and no other node is better.
-    if (delays.usual_delay > kLoadControl.heartbeat_interval) {
-      return;
-    }
-    const bool is_impaired =
-        try_impair(view, shard.node, observation.link_error.empty() ? report.role_error : observation.link_error);
-    has_unreplaced_failure_ |= !is_impaired;
-    if (is_impaired) {
+    if (try_impair(view, shard.node, observation.link_error.empty() ? report.role_error : observation.link_error)) {
       records_.at(shard.node).still_replicates = true;
       records_.at(shard.node).slow_peer = observation.slow_peer;
+    } else {
+      has_unreplaced_failure_ = true;
     }
   } else if (evidence.is_sufficient()) {
     const double served_share = compute_served_share(view, partitions, shard);
-    // Less load shortens a queue, but not a write, so a long write leaves less capacity within `max_delay`.
-    const double write_factor = to_seconds(delays.max_delay) / to_seconds(std::max(write_delay, delays.max_delay));
-    // A shard with the capacity for more than a full share is not slow, and the balancer takes its excess.
-    // If all sink shards have a queue, the one with the most demand serves least, because that fills its ports.
-    const bool is_limiting_input =
-        view.role == kSinkRole && view.is_overloaded &&
-        to_seconds(delays.usual_delay) > kLoadControl.outlier_ratio * to_seconds(report.last_write_duration);
-    const double min_share = is_limiting_input ? kLoadControl.min_holder_weight * view.get_weight(shard)
-                                               : 1 + kLoadControl.imbalance_tolerance;
-    if (served_share * write_factor > min_share) {
+    // Less load shortens a queue, but not a write, and an entry waits for up to two writes.
+    const double write_factor =
+        to_seconds(delays.max_delay) / to_seconds(std::max(2 * report.write_delay, delays.max_delay));
+    // A shard with the capacity for more than a full share is not slow, and the balancer takes its excess. If all sink
+    // shards have a queue, the one with the most demand serves least, because that fills its ports.
+    if (served_share * write_factor > 1 + kLoadControl.imbalance_tolerance ||
+        (view.role == kSinkRole && view.is_overloaded && write_factor == 1 && !serves_little())) {
       return;
     }
-    evidence.await_remedy();
-    // A queue that drains with the present weight needs no lower one.
-    if (delay >= std::exchange(reviewed_delay, delay) * kLoadControl.holder_utilization) {
-      double factor = std::min(
-          {kLoadControl.holder_utilization, 1 - to_seconds(delay) / to_seconds(delays.stall_delay), write_factor});
-      if (view.is_overloaded) {
-        // A large step would make the shards that take the load the next outliers.
-        factor = std::max(factor, kLoadControl.planning_utilization);
-      } else if (2 * write_delay > delays.max_delay) {
-        // An entry waits for up to two writes, so no weight will end this delay.
-        factor = std::min(factor, kLoadControl.planning_utilization * view.get_weight(shard));
-      }
-      const double weight = factor * std::min(served_share, view.get_weight(shard));
-      lower_weight(view, shard, std::max(weight, kMinWeight), describe_delay());
-      // With a short delay, planned moves empty the shard. An impairment would start all of its backfills at once,
-      // which makes other shards the next outliers.
-      if (delay >= kLoadControl.interval) {
-        impair_if_slow(view, partitions, shard.node, describe_delay());
+    if (evidence.request_remedy(delay)) {
+      // In an overload, a large step would make the nodes that take the load the next outliers.
+      const double factor = view.is_overloaded ? kLoadControl.holder_utilization
+                                               : std::min({kLoadControl.holder_utilization, write_factor,
+                                                           1 - to_seconds(delay) / to_seconds(delays.stall_delay)});
+      const double weight = std::max(factor * std::min(served_share, observation.weight), kMinWeight);
+      lower_weight(view, shard.node, weight, describe_delay());
+      if (weight < kLoadControl.min_holder_weight && delay >= kMinImpairingDelay) {
+        try_impair(view, shard.node, describe_delay());
       }
     }
   }
 }
 
-/// A `weight` of 0 says that the shard makes no progress, so no planned move could take its partitions.
-void HolderHealth::lower_weight(RoleView& view, ShardId shard, double weight, const std::string& reason) {
-  const NodeInfo& node = view.nodes[shard.node];
-  if (!node.is_running() || view.observations[shard.node].is_impaired || shard.index >= node.shards.size()) {
-    return;
-  }
-  Record& record = find_or_add_record(view, shard.node);
-  record.weights.resize(node.shards.size(), 1);
-  if (std::max(weight, kMinWeight) < record.weights[shard.index]) {
-    record.weights[shard.index] = std::max(weight, kMinWeight);
+/// A `weight` of 0 says that the node makes no progress, so no planned move could take its partitions.
+void HolderHealth::lower_weight(RoleView& view, NodeId node, double weight, const std::string& reason) {
+  Record& record = find_or_add_record(view, node);
+  if (std::max(weight, kMinWeight) < record.weight) {
+    record.weight = std::max(weight, kMinWeight);
     record.exclusion.record_fault(now_);
     record.raise_time = now_ + kWeightHoldTime;
-    spdlog::info("shard {} of node {} has weight {:.2f}: {}", shard.index, node.name, weight, reason);
+    spdlog::info("node {} has weight {:.2f}: {}", view.nodes[node].name, weight, reason);
   }
-  if (weight == 0) {
-    has_unreplaced_failure_ |= !try_impair(view, shard.node, reason);
-  }
+  has_unreplaced_failure_ |= weight == 0 && !try_impair(view, node, reason);
 }
 
-/// The exclusion grows with each relapse, so a shard that stays slow is overloaded ever more rarely.
-void HolderHealth::raise_weights(const RoleView& view, NodeId node) {
+/// The exclusion grows with each relapse, so a node that stays slow is overloaded ever more rarely.
+void HolderHealth::raise_weight(const RoleView& view, NodeId node) {
   Record& record = records_.at(node);
-  if (now_ < std::max(record.raise_time, record.exclusion.end_time) || has_delayed_shard(view, node)) {
-    return;
-  }
-  record.raise_time = now_ + kWeightStepInterval;
-  std::ranges::for_each(record.weights, [](double& weight) { weight = std::min(weight + kWeightStep, 1.0); });
-  spdlog::info("node {} has a mean weight of {:.2f}", view.nodes[node].name, compute_mean(record.weights));
-  record.weights.resize(std::ranges::min(record.weights) < 1 ? record.weights.size() : 0);
-}
-
-void HolderHealth::impair_if_slow(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node,
-                                  const std::string& reason) {
-  if (view.nodes[node].is_running() && !view.observations[node].is_impaired &&
-      compute_mean_used_weight(view, partitions, node, get_weights(node)) < kLoadControl.min_holder_weight) {
-    try_impair(view, node, reason);
+  if (record.weight < 1 && view.nodes[node].is_running() &&
+      now_ >= std::max(record.raise_time, record.exclusion.end_time) &&
+      std::ranges::count(view.congested_shards, node, &ShardId::node) == 0) {
+    record.raise_time = now_ + kWeightStepInterval;
+    record.weight = std::min(record.weight + kWeightStep, 1.0);
+    spdlog::info("node {} has weight {:.2f}", view.nodes[node].name, record.weight);
   }
 }
 
@@ -355,6 +288,7 @@ bool HolderHealth::try_impair(RoleView& view, NodeId node, const std::string& re
   record.state = State::kImpaired;
   record.reason = reason;
   record.still_replicates = false;
+  record.slow_peer = kNoNode;
   record.probes.clear();
   record.exclusion.record_fault(now_);
   view.observations[node].is_impaired = has_new_impairment_ = true;
@@ -363,126 +297,81 @@ bool HolderHealth::try_impair(RoleView& view, NodeId node, const std::string& re
   return true;
 }
 
-void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node,
-                                 const RoleDelays& delays, const ProbeStarter& start_probe) {
+void HolderHealth::review_exclusion(RoleView& view, NodeId node, const RoleDelays& delays,
+                                    const ProbeStarter& start_probe) {
   Record& record = records_.at(node);
   Exclusion& exclusion = record.exclusion;
-  const bool is_impaired = view.observations[node].is_impaired;
-  if (!is_impaired) {
-    record.slow_peer = kNoNode;
-    record.path_probe = nullptr;
-  }
-  if (!view.nodes[node].is_running() || (!is_impaired && record.weights.empty())) {
-    record.required_bytes_per_s = 0;
-    return;
-  }
-  record.required_bytes_per_s =
-      std::max(compute_full_bytes_per_s(view, partitions.size()),
-               now_ < exclusion.end_time + kLoadControl.estimate_lifetime ? record.required_bytes_per_s : 0);
-  if (!is_impaired) {
-    raise_weights(view, node);
-    return;
-  }
-  record.still_replicates = record.still_replicates && find_max_follower_delay(view, node) < kLoadControl.ejection_time;
+  record.still_replicates = record.still_replicates && !stalls_primary(view, node);
   // The other node's failure may be why this one fails its probes. The exclusion bounds how often the two alternate.
   const bool must_yield = has_unreplaced_failure_ && !has_new_impairment_ && now_ >= exclusion.end_time;
-  const bool is_input_refused = view.has_reported_overload(Overload::kIngress);
   const bool is_spare_needed =
-      record.state == State::kSpare &&
-      (has_unreplaced_failure_ || (is_input_refused && record.down_count < 2) || !are_all_others_healthy(view, node));
+      record.state == State::kSpare && (has_unreplaced_failure_ || !are_all_others_healthy(view, node));
   // A first fault may have been brief, and the other nodes cannot wait out its exclusion.
   const bool is_capacity_needed =
-      (is_input_refused || (view.is_overloaded && delays.median_delay > kLoadControl.target_delay)) &&
-      exclusion.duration == kLoadControl.min_holder_exclusion &&
-      now_ >= exclusion.end_time - exclusion.duration + 2 * kLoadControl.ejection_time;
+      view.lacks_capacity() && exclusion.duration == kLoadControl.min_holder_exclusion &&
+      (record.state == State::kSpare || now_ >= exclusion.end_time - exclusion.duration + kUrgentProbeDelay);
   exclusion.end_time = is_spare_needed || is_capacity_needed ? std::min(exclusion.end_time, now_) : exclusion.end_time;
   if (count_expendable_nodes(view) < 0 || must_yield) {
     readmit(view, node, "its role has too few other nodes");
   } else if (!record.probes.empty() && std::ranges::all_of(record.probes, &std::optional<ProbeResult>::has_value)) {
     apply_probes(view, node);
-  } else if (review_path(view, node, delays.max_delay, start_probe) && exclusion.is_probe_due(now_) &&
-             !has_delayed_shard(view, node)) {
+  } else if (exclusion.is_probe_due(now_)) {
     exclusion.record_probe(now_);
-    if (view.lacks_capacity() && record.weights.empty()) {
-      exclusion.next_probe_time = now_ + 2 * kLoadControl.ejection_time;
+    if (view.lacks_capacity() && record.weight == 1) {
+      exclusion.next_probe_time = now_ + kUrgentProbeDelay;
     }
     const ProbeRequest request{.bytes_per_s = 2 * kLoadControl.min_holder_weight * record.required_bytes_per_s,
                                .max_delay = delays.max_delay};
-    record.probes.resize(view.nodes[node].shards.size());
-    for (size_t index = 0; index < record.probes.size(); ++index) {
-      record.probes[index] = start_probe({node, static_cast<uint16_t>(index)}, request);
+    record.probes.clear();
+    for (size_t index = 0; index < view.nodes[node].shards.size(); ++index) {
+      record.probes.push_back(start_probe({node, static_cast<uint16_t>(index)}, request));
+    }
+    if (record.slow_peer != kNoNode && view.nodes[record.slow_peer].is_running()) {
+      record.probes.push_back(start_probe(
+          {node, 0}, {{record.slow_peer}, 1, 0, std::max(delays.max_delay, kLoadControl.heartbeat_interval)}));
     }
   }
-}
-
-bool HolderHealth::review_path(const RoleView& view, NodeId node, Duration max_delay, const ProbeStarter& start_probe) {
-  Record& record = records_.at(node);
-  if (record.slow_peer == kNoNode || !view.nodes[record.slow_peer].is_running() ||
-      (record.path_probe && *record.path_probe &&
-       record.path_probe->value().bytes_per_s >= ProbeRequest::kMinBytesPerS)) {
-    return true;
-  }
-  if (record.exclusion.is_probe_due(now_)) {
-    record.exclusion.record_probe(now_);
-    record.path_probe =
-        start_probe({node, 0}, {{record.slow_peer}, 1, 0, std::max(max_delay, kLoadControl.heartbeat_interval)});
-  }
-  return false;
 }
 
 void HolderHealth::apply_probes(RoleView& view, NodeId node) {
   Record& record = records_.at(node);
   const NodeObservation& observation = view.observations[node];
+  const std::vector<PendingProbe> probes = std::exchange(record.probes, {});
+  const size_t shard_count = std::min(probes.size(), view.nodes[node].shards.size());
+  const auto get_rate = [](const PendingProbe& probe) { return probe->value().bytes_per_s; };
+  const PendingProbe slowest = std::ranges::min(std::span(probes).first(shard_count), {}, get_rate);
+  const double weight =
+      std::min(kLoadControl.holder_utilization * get_rate(slowest) / record.required_bytes_per_s, 1.0);
+  const bool is_path_slow = probes.size() > shard_count && get_rate(probes.back()) < ProbeRequest::kMinBytesPerS;
   record.state = State::kImpaired;
-  // A probe reaches no stage node.
-  if (!observation.link_error.empty()) {
-    record.reason = observation.link_error;
-    record.probes.clear();
+  // A probe reaches no stage node, so a link error counts too.
+  if (!observation.link_error.empty() || is_path_slow) {
+    record.reason = observation.link_error.empty() ? record.reason : observation.link_error;
     return;
   }
-  std::vector<double> weights;
-  for (const PendingProbe& probe : std::exchange(record.probes, {})) {
-    const ProbeResult& result = probe->value();
-    record.reason = "a probe shows that " + result.limit;
-    if (result.bytes_per_s == 0 ||
-        !std::ranges::all_of(observation.reports, &std::string::empty, &LogReport::disk_error)) {
-      return;
-    }
-    const double weight = kLoadControl.holder_utilization * result.bytes_per_s / record.required_bytes_per_s;
-    weights.push_back(weight < kLoadControl.min_holder_weight ? kMinWeight : std::min(weight, 1.0));
-  }
+  record.reason = "a probe shows that " + slowest->value().limit;
   // A node that is barely worth having would soon be impaired again, so only an overloaded role takes it back.
-  if (compute_mean(weights) < kLoadControl.min_holder_weight * (view.lacks_capacity() ? 1 : 2)) {
-    return;
+  if (weight >= kLoadControl.min_holder_weight * (view.lacks_capacity() ? 1 : 2) &&
+      std::ranges::all_of(observation.reports, &std::string::empty, &LogReport::disk_error)) {
+    // A probe is also limited by its peers' spare capacity, so it gives no lower weight to a node that was only down.
+    record.weight = record.weight < 1 ? weight : 1;
+    record.raise_time = now_ + kWeightHoldTime;
+    readmit(view, node, "it has passed a probe");
   }
-  // A probe is also limited by its peers' spare capacity, so it gives no lower weight to a node that was only down.
-  if (record.weights.empty()) {
-    std::ranges::fill(weights, 1);
-  }
-  if (weights != record.weights) {
-    spdlog::info("node {} has a mean weight of {:.2f}: {}", view.nodes[node].name, compute_mean(weights),
-                 record.reason);
-  }
-  record.weights = std::ranges::min(weights) < 1 ? std::move(weights) : std::vector<double>();
-  record.raise_time = now_ + kWeightHoldTime;
-  readmit(view, node, "it has passed a probe");
 }
 
 void HolderHealth::readmit(RoleView& view, NodeId node, std::string_view reason) {
-  records_.at(node).state = State::kServing;
-  records_.at(node).probes.clear();
+  Record& record = records_.at(node);
+  record.state = State::kServing;
+  record.slow_peer = kNoNode;
+  record.probes.clear();
   view.observations[node].is_impaired = false;
-  spdlog::info("node {} gets partitions again: {}", view.nodes[node].name, reason);
+  spdlog::info("node {} gets partitions again, with weight {:.2f}: {}", view.nodes[node].name, record.weight, reason);
 }
 
 std::string HolderHealth::describe_impairment(NodeId node) const {
   const auto entry = records_.find(node);
   return entry != records_.end() && entry->second.state == State::kImpaired ? entry->second.reason : "";
-}
-
-std::span<const double> HolderHealth::get_weights(NodeId node) const {
-  const auto entry = records_.find(node);
-  return entry != records_.end() ? entry->second.weights : std::span<const double>();
 }
 
 }  // namespace eagerpipe

@@ -1,35 +1,27 @@
 #pragma once
 
-#include <array>
 #include <map>
 
 #include <cereal/types/map.hpp>
 #include <cereal/types/utility.hpp>
 
-#include "controller/delay_evidence.h"
 #include "controller/exclusion.h"
 #include "controller/role_delays.h"
 
 namespace eagerpipe {
 
-/// Examines the slow links of one role that no shard's delay explains. It probes both ends against other nodes: if one
-/// end is slow there too, that shard is the cause; if neither is, the path is, and only the pairing changes.
+/// Separates two nodes of one role if their link has a lasting delay that neither has with others, until the path
+/// passes a probe. A primary with few partitions loads one link at a time, so it is the cause if all were slow in turn.
 class PairHealth {
  public:
-  /// The end of a link that has failed a probe which the other end has passed.
-  struct SlowEnd {
-    ShardId shard;
-    /// Of the rate that was required.
-    double achieved_fraction = 0;
-  };
-
-  /// Sets `view.slow_pairs`. `elapsed` is the time since the previous call.
-  std::optional<SlowEnd> update(RoleView& view, const std::vector<PartitionInfo>& partitions, const RoleDelays& delays,
-                                Duration now, Duration elapsed, const ProbeStarter& start_probe);
-  /// The role's present rate relative to its recent peak, from which the rates of probes are derived.
-  double compute_served_fraction(const RoleView& view) const {
-    return (view.load->partition_bytes_per_s + 1) / (peak_partition_bytes_per_s_ + 1);
-  }
+  /// Sets `view.slow_pairs`, and returns whether a pair has become worse. `elapsed` is the time since the last call.
+  bool update(RoleView& view, const RoleDelays& delays, Duration now, Duration elapsed,
+              const ProbeStarter& start_probe);
+  /// Of the last update; usually kNoNode.
+  NodeId get_slow_primary() const { return slow_primary_; }
+  std::vector<NodePair> list_slow_pairs() const;
+  /// The eligible nodes whose pairs with all other eligible nodes are stalled.
+  const std::vector<NodeId>& get_isolated_nodes() const { return isolated_nodes_; }
 
   /// The state that the next leader continues with. It changes only at events, not with time alone.
   template <class Archive>
@@ -42,43 +34,32 @@ class PairHealth {
     /// The pair is probed in the direction of the link that was slow.
     ShardId primary;
     NodeId follower = kNoNode;
-    double required_bytes_per_s = 0;
     PairState state = PairState::kHealthy;
     Exclusion exclusion;
     PendingProbe probe;
 
     template <class Archive>
     void serialize(Archive& archive) {
-      archive(primary, follower, required_bytes_per_s, state, exclusion);
+      archive(primary, follower, state, exclusion);
     }
   };
 
-  struct Examination {
-    RoleDelays::Link link;
-    double required_bytes_per_s = 0;
-    Duration deadline{};
-    /// Of the primary and of the follower.
-    std::array<PendingProbe, 2> probes;
+  struct LinkHistory {
+    DelayEvidence evidence;
+    Duration report_time{};
+    /// Until then, it counts as recently slow.
+    Duration slow_end_time{};
+    /// If the role cannot lose the primary, the pair is separated after all.
+    bool has_blamed_primary = false;
   };
 
-  using LinkId = std::pair<ShardId, ShardId>;
-
-  /// Returns the slowest link whose delay has lasted.
-  const RoleDelays::Link* update_evidence(const RoleView& view, const RoleDelays& delays, Duration elapsed);
-  void start_examination(const RoleView& view, const std::vector<PartitionInfo>& partitions, const RoleDelays& delays,
-                         const RoleDelays::Link& link, Duration now, const ProbeStarter& start_probe);
-  std::optional<SlowEnd> finish_examination(const RoleDelays& delays, Duration now);
-  void review_pairs(RoleView& view, const RoleDelays& delays, Duration now, const ProbeStarter& start_probe);
+  bool review_links(const RoleView& view, const RoleDelays& delays, Duration now, Duration elapsed);
 
   std::map<NodePair, Pair> pairs_;
-  std::map<LinkId, DelayEvidence> evidence_;
-  /// It grows while examinations find no cause, as with a stream that saturates any pair.
-  Duration retry_delay_{};
-  Duration next_examination_time_{};
-  /// A slow link lowers the present rate, which either end could then reach.
-  double peak_partition_bytes_per_s_ = 0;
-  /// One at a time bounds the filler.
-  std::optional<Examination> examination_;
+  /// By primary and follower.
+  std::map<ShardId, std::map<ShardId, LinkHistory>> links_;
+  NodeId slow_primary_ = kNoNode;
+  std::vector<NodeId> isolated_nodes_;
 };
 
 }  // namespace eagerpipe

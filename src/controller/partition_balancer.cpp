@@ -3,154 +3,197 @@
 #include <algorithm>
 #include <cmath>
 
+#include <spdlog/spdlog.h>
+
 #include "base/load_control.h"
+#include "routing/epoch.h"
 
 namespace eagerpipe {
 namespace {
 
-/// The fraction of the role's load that may move per second, and the time for which unused budget is kept. A new
-/// primary replays its streams since their checkpoints, so this bounds the load that moves add to every stage.
-constexpr double kBudgetPerSecond = 0.4;
-constexpr Duration kBudgetWindow = 2s;
-/// The part of that for moves that are not urgent.
-constexpr double kPlannedBudgetPerSecond = 0.05;
-/// The moves of a shard are urgent if it has had a standing delay for this long, or is far from its share.
-constexpr Duration kMinQueueTime = 2s;
+/// The fraction of the role's load that may move at once.
+constexpr double kMaxMovedFraction = 0.3;
+/// This part is for slow shards, and for those far from their share.
+constexpr double kReservedFraction = 0.15;
+/// The rates at which that part and the rest refill. A new primary replays about 1.3 s of its streams, so lasting moves
+/// add at most 5% to the load of the stages.
+constexpr double kReservedFractionPerSecond = 0.04;
+constexpr double kFractionPerSecond = 0.01;
 
-bool is_slow(const RoleView& view, ShardId shard) {
-  return view.get_weight(shard) < 1 || view.congested_shards.contains(shard);
+/// The fraction of its share by which the load of a congested shard, and that of any other, may exceed it. Moves then
+/// continue to within kFinalDeviation, so that noise does not start them again.
+constexpr double kCongestedTolerance = 0.02;
+constexpr double kTolerance = 0.07;
+constexpr double kFinalDeviation = 0.01;
+/// Moves start once a shard's accumulated excess equals its share for this long, which is about a move's pause.
+constexpr Duration kMoveCost = 40ms;
+constexpr Duration kExcessLifetime = 4s;
+
+/// After a new primary, and after a handover or a lag. The second is also the first exclusion of a shard.
+constexpr Duration kCooldownTime = 8s;
+constexpr Duration kPinTime = 30s;
+/// By then a lagging stream has tried its holders.
+constexpr Duration kMinLagTime = 4s;
+
+/// A new primary makes its streams replay, which takes the capacity that a stage lacks, and adds none that is needed.
+bool is_stage_overloaded(const RoleView& view) {
+  return view.is_downstream_overloaded && !view.lacks_capacity();
 }
 
 }  // namespace
 
-void PartitionBalancer::distrust_loads() {
-  remaining_catch_up_time_ = kLoadControl.partition_smoothing_time / 2;
-}
-
 bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInfo>& partitions) {
-  remaining_catch_up_time_ -= std::min(remaining_catch_up_time_, kLoadControl.move_interval);
+  now_ += kLoadControl.move_interval;
+  histories_.resize(partitions.size());
+  const double refill_rate = budget_ < kReservedFraction ? kReservedFractionPerSecond : kFractionPerSecond;
+  budget_ = std::min(budget_ + refill_rate * to_seconds(kLoadControl.move_interval), kMaxMovedFraction);
   MovePlanner planner(view, partitions);
   planner.relieve_full_shards();
   planner.move_misplaced_partitions();
-  // The moves above are mandatory. They use the budget, but do not wait for it.
-  const double interval_s = to_seconds(kLoadControl.move_interval);
-  budget_ = std::clamp(budget_ + kBudgetPerSecond * interval_s, 0.0, kBudgetPerSecond * to_seconds(kBudgetWindow));
-  planner.limit_moved_fraction(budget_);
-  freeze_costly_partitions(view, partitions, planner);
-  // A new primary makes its streams replay, which takes the capacity that a stage lacks, and adds none that is needed.
-  const bool is_stage_overloaded = view.is_downstream_overloaded && !view.lacks_capacity();
-  lagging_partitions_.run_round(view, partitions, planner, remaining_catch_up_time_ > 0s || is_stage_overloaded);
-  // The same holds if every shard of the role is at its limit. Refusals then make the loads fluctuate, too.
-  // Ingress reports an overload of the sink only seconds after it has begun.
-  constexpr Duration kMaxReportDelay = 2 * kLoadControl.max_refusal_time;
-  overload_time_ = std::clamp<Duration>(overload_time_ + (view.is_overloaded ? 1 : -1) * kLoadControl.move_interval, 0s,
-                                        kMaxReportDelay);
-  const bool is_report_pending = view.role == kSinkRole && overload_time_ < kMaxReportDelay;
-  const bool is_input_limited =
-      is_stage_overloaded || (view.is_overloaded && (is_report_pending || view.is_downstream_overloaded ||
-                                                     view.has_reported_overload(Overload::kIngress)));
-  const Layout& layout = planner.get_layout();
-  std::vector<ShardId> shards = layout.get_eligible_shards();
-  if (shard_count_ != shards.size()) {
-    shard_count_ = shards.size();
-    triggers_ = {};
-  }
+  follow_handovers(view, partitions, planner);
+  const std::set<ShardId> unsettled_shards = pin_costly_partitions(view, partitions, planner);
+  review_lags(view, partitions, planner);
   for (const LoadDirection direction : {kTransmit, kReceive}) {
-    const auto get_level = [&](ShardId shard) { return layout.get_level(shard, direction); };
-    std::ranges::stable_sort(shards, std::greater{}, get_level);
-    const double level = planner.compute_reachable_level(direction);
-    for (const ShardId shard : shards) {
-      Trigger& trigger = triggers_[direction][shard];
-      const double deviation = get_level(shard) - level;
-      trigger.rest_time = planner.is_moving(shard) ? 0s : trigger.rest_time + kLoadControl.move_interval;
-      update_trigger(trigger, view, shard, deviation, layout.compute_level(shard, direction, 1));
-      // A congested sink shard may be the overload. An ingress shard that is one reports that by itself.
-      const bool may_shed =
-          is_stage_overloaded && view.role == kIngressRole ? trigger.weight < 1 : is_slow(view, shard);
-      trigger.is_active &= !is_input_limited || (deviation > 0 ? may_shed : view.underused_shards.contains(shard));
-      if (!trigger.is_active) {
-        continue;
-      }
-      const bool is_urgent = trigger.queue_time == kMinQueueTime || (trigger.weight < 1 && deviation > 0) ||
-                             std::abs(deviation) > kLoadControl.max_imbalance_tolerance;
-      planner.limit_moved_fraction(is_urgent ? budget_ : std::min(budget_, kPlannedBudgetPerSecond * interval_s));
-      const double margin = kLoadControl.imbalance_tolerance / 4;
-      deviation > 0 ? planner.shed_load(shard, direction, level + margin)
-                    : planner.attract_load(shard, direction, level - margin);
-      trigger.moved_level += get_level(shard) - level - deviation;
-      if (std::abs(get_level(shard) - level) <= margin || (!planner.is_moving(shard) && planner.has_role_budget())) {
-        const bool is_reversal = trigger.moved_level * trigger.previous_moved_level < 0;
-        const double growth = is_reversal ? kLoadControl.imbalance_tolerance / 2 : 0;
-        trigger.previous_moved_level = trigger.moved_level != 0 ? trigger.moved_level : trigger.previous_moved_level;
-        trigger.tolerance = std::min(trigger.tolerance + growth, kLoadControl.max_imbalance_tolerance);
-        // A load that is still rising starts the next moves at once.
-        trigger.excess_s = to_seconds(kLoadControl.partition_move_cost);
-        trigger.is_active = false;
-        trigger.moved_level = 0;
-      }
-    }
+    balance_direction(view, planner, direction, unsettled_shards);
   }
-  budget_ -= planner.get_moved_fraction();
   return planner.has_moved();
 }
 
-void PartitionBalancer::freeze_costly_partitions(const RoleView& view, const std::vector<PartitionInfo>& partitions,
-                                                 MovePlanner& planner) {
-  const bool has_unused_capacity = !view.underused_shards.empty() && view.has_reported_overload(Overload::kIngress);
-  primary_cooldowns_.resize(partitions.size());
-  for (size_t id = 0; id < partitions.size(); ++id) {
-    auto& [primary, cooldown, was_heavy] = primary_cooldowns_[id];
-    const ShardId previous = std::exchange(primary, partitions[id].get_primary());
-    cooldown -= std::min(cooldown, kLoadControl.move_interval);
-    if (previous.is_valid() && previous != primary) {
-      cooldown = kLoadControl.partition_smoothing_time;
-      was_heavy = planner.is_heavy(id);
+void PartitionBalancer::balance_direction(const RoleView& view, MovePlanner& planner, LoadDirection direction,
+                                          const std::set<ShardId>& unsettled_shards) {
+  const Layout& layout = planner.get_layout();
+  const auto get_level = [&](ShardId shard) { return layout.get_level(shard, direction); };
+  std::vector<ShardId> shards = layout.get_eligible_shards();
+  std::ranges::stable_sort(shards, std::greater{}, get_level);
+  std::erase_if(triggers_[direction], [&](const auto& entry) { return !view.is_eligible(entry.first.node); });
+  const double level = planner.compute_reachable_level(direction);
+  for (const ShardId shard : shards) {
+    Trigger& trigger = triggers_[direction][shard];
+    const double deviation = get_level(shard) - level;
+    update_trigger(trigger, view, shard, deviation, layout.compute_level(shard, direction, 1));
+    const bool is_relief = deviation > 0 && view.is_slow(shard);
+    const bool is_urgent = is_relief || std::max(deviation, -deviation / 2) > kLoadControl.max_imbalance_tolerance;
+    // The moves to a new shard, and off one with a lowered weight, end by themselves.
+    const bool is_free = trigger.is_joining || (is_relief && view.get_weight(shard) < 1);
+    const double budget = is_free ? 1 : budget_ - (is_urgent ? 0 : kReservedFraction);
+    if (!trigger.is_active || !view.is_planning_round || budget <= 0 ||
+        (unsettled_shards.contains(shard) && !is_relief)) {
+      continue;
     }
-    const bool is_backlogged = view.backlogged_partitions.contains(id);
-    const auto is_slow_holder = [&](const Holder& holder) {
-      // In an overload, each shard is an outlier in turn.
-      return view.is_overloaded ? view.get_weight(holder.shard) <= 2 * kLoadControl.min_holder_weight
-                                : is_slow(view, holder.shard);
-    };
-    const bool is_recent_move_costly = was_heavy || is_backlogged || view.is_overloaded;
-    const bool is_move_needless = !has_unused_capacity && std::ranges::none_of(partitions[id].holders, is_slow_holder);
-    if (cooldown > 0s ? is_recent_move_costly : is_backlogged && is_move_needless) {
-      planner.freeze_partition(id);
+    planner.set_budget(budget);
+    deviation > 0 ? planner.shed_load(shard, direction, level + kFinalDeviation)
+                  : planner.attract_load(shard, direction, level - kFinalDeviation);
+    budget_ -= is_free ? 0 : budget - planner.get_budget();
+    trigger.is_active = std::abs(get_level(shard) - level) > kFinalDeviation && planner.is_moving(shard);
+  }
+}
+
+void PartitionBalancer::follow_handovers(const RoleView& view, const std::vector<PartitionInfo>& partitions,
+                                         MovePlanner& planner) {
+  view.visit_reports([&](ShardId primary, const LogReport& report) {
+    for (const LeadershipChange& change : report.leadership_changes) {
+      if (change.partition >= partitions.size() || !change.is_planned) {
+        continue;
+      }
+      planner.freeze_partition(change.partition);
+      histories_[change.partition].pin_end_time = now_ + kPinTime;
+      const Holders& holders = partitions[change.partition].holders;
+      // The map may show the change already, and a report of an earlier round has then named the slow shard.
+      if (holders.size() > 1 && is_term_of_epoch(change.term, partitions[change.partition].epoch)) {
+        exclusions_[holders[holders[0].shard == primary ? 1 : 0].shard].record_fault(now_, kPinTime);
+      }
+    }
+  });
+  std::erase_if(exclusions_, [&](const auto& entry) { return entry.second.is_expired(now_); });
+  for (const auto& [shard, exclusion] : exclusions_) {
+    if (now_ < exclusion.end_time) {
+      planner.avoid_shard(shard);
     }
   }
+}
+
+std::set<ShardId> PartitionBalancer::pin_costly_partitions(const RoleView& view,
+                                                           const std::vector<PartitionInfo>& partitions,
+                                                           MovePlanner& planner) {
+  std::set<ShardId> unsettled_shards;
+  const bool is_input_refused = view.has_reported_overload(Overload::kIngress);
+  for (size_t id = 0; id < partitions.size(); ++id) {
+    History& history = histories_[id];
+    const ShardId previous = std::exchange(history.primary, partitions[id].get_primary());
+    if (previous.is_valid() && previous != history.primary) {
+      history.cooldown_end_time = now_ + kCooldownTime;
+    }
+    const bool is_recent = now_ < history.cooldown_end_time;
+    const bool is_backlogged = view.backlogged_partitions.contains(id);
+    if (is_recent && (is_backlogged || view.is_overloaded || planner.is_dominant(id))) {
+      planner.freeze_partition(id);
+    } else if (now_ < history.pin_end_time || (is_recent && planner.is_heavy(id)) ||
+               (is_backlogged && !is_input_refused)) {
+      planner.pin_partition(id);
+    }
+    if (now_ < history.pin_end_time && planner.is_dominant(id)) {
+      unsettled_shards.insert({partitions[id].holders.front().shard, partitions[id].holders.back().shard});
+    }
+  }
+  return unsettled_shards;
+}
+
+void PartitionBalancer::review_lags(const RoleView& view, const std::vector<PartitionInfo>& partitions,
+                                    MovePlanner& planner) {
+  // In an overload every stream lags, and after a failure they catch up.
+  const bool is_lag_explained = view.is_overloaded || is_stage_overloaded(view) || now_ < catch_up_end_time_;
+  view.visit_reports([&](ShardId /*primary*/, const LogReport& report) {
+    for (const PartitionLoad& load : report.partition_loads) {
+      if (load.lag == PartitionLag::kNone || load.partition >= partitions.size()) {
+        continue;
+      }
+      planner.pin_partition(load.partition);
+      History& history = histories_[load.partition];
+      if (load.lag == PartitionLag::kLongTransfer || is_lag_explained || !planner.is_dominant(load.partition)) {
+        continue;
+      }
+      if (std::exchange(history.pin_end_time, now_ + kPinTime) < now_) {
+        history.lag_time = {};
+        history.replaced_nodes.clear();
+      }
+      if (history.lag_time == 0s) {
+        spdlog::info("a stream of {} partition {} lags at {:.0f} Mb/s because of its {}", view.role, load.partition,
+                     static_cast<double>(load.bytes_per_s) * 8e-6,
+                     load.lag == PartitionLag::kInput ? "input" : "replication");
+      }
+      history.lag_time += kLoadControl.move_interval;
+      // A stream may saturate any holders, as the upload of a file does.
+      const double delay_s =
+          to_seconds(kMinLagTime) * std::exp2(static_cast<double>(history.replaced_nodes.size()) / 2);
+      if (view.is_planning_round && to_seconds(history.lag_time) >= delay_s && planner.is_stable(load.partition)) {
+        history.lag_time = {};
+        planner.replace_candidate(load.partition, history.replaced_nodes);
+      }
+    }
+  });
 }
 
 void PartitionBalancer::update_trigger(Trigger& trigger, const RoleView& view, ShardId shard, double deviation,
                                        double granularity) const {
-  const double interval_s = to_seconds(kLoadControl.move_interval);
-  if (trigger.weight != view.get_weight(shard)) {
-    trigger.weight = view.get_weight(shard);
-    trigger.tolerance = kLoadControl.imbalance_tolerance;
-  }
-  if (std::abs(deviation) < kLoadControl.imbalance_tolerance) {
-    trigger.tolerance = std::lerp(trigger.tolerance, kLoadControl.imbalance_tolerance,
-                                  interval_s / to_seconds(kLoadControl.max_holder_exclusion));
-  }
-  // In an overload a load may be what its shard could take, so a high one is an excess only with a long delay.
-  const bool may_be_capacity = view.is_overloaded && (deviation < 0 || !view.delayed_shards.contains(shard));
-  const bool is_distorted = trigger.weight == 1 && (may_be_capacity || remaining_catch_up_time_ > 0s);
+  const bool has_full_weight = view.get_weight(shard) == 1;
   const bool is_congested = view.congested_shards.contains(shard);
-  const int queue_step = is_congested || view.delayed_shards.contains(shard) ? 1 : -1;
-  trigger.queue_time =
-      std::clamp<Duration>(trigger.queue_time + queue_step * kLoadControl.move_interval, 0s, kMinQueueTime);
-  // Without this hysteresis, noise would now and then start the moves of a shard that has settled near its tolerance.
-  const double hysteresis =
-      trigger.rest_time > kLoadControl.partition_smoothing_time ? kLoadControl.imbalance_tolerance / 2 : 0;
-  const double usual_tolerance =
-      is_congested && trigger.queue_time == kMinQueueTime ? 0 : trigger.tolerance + hysteresis;
-  const double tolerance = is_distorted ? kLoadControl.max_imbalance_tolerance : usual_tolerance;
+  const bool is_distorted = has_full_weight && (view.is_overloaded || now_ < catch_up_end_time_);
+  const double tolerance = is_distorted ? kLoadControl.max_imbalance_tolerance
+                                        : std::max(2 * granularity, is_congested ? kCongestedTolerance : kTolerance);
   // A shard with too little load delays nothing itself, so its deviation counts half.
-  const double excess = std::max(deviation, -deviation / 2) -
-                        std::min(std::max(2 * granularity, tolerance), kLoadControl.max_imbalance_tolerance);
-  trigger.excess_s = std::max(
-      0.0, trigger.excess_s +
-               (excess - trigger.excess_s / to_seconds(kLoadControl.partition_smoothing_time / 2)) * interval_s);
-  trigger.is_active |= excess > 0 && trigger.excess_s >= to_seconds(kLoadControl.partition_move_cost);
+  const double excess = std::max(deviation, -deviation / 2) - std::min(tolerance, kLoadControl.max_imbalance_tolerance);
+  const double rate = excess - trigger.excess_s / to_seconds(kExcessLifetime);
+  trigger.excess_s =
+      std::clamp(trigger.excess_s + rate * to_seconds(kLoadControl.move_interval), 0.0, 2 * to_seconds(kMoveCost));
+  trigger.is_joining &= deviation < 0 && (excess > 0 || trigger.is_active);
+  trigger.is_active |= excess > 0 && trigger.excess_s >= to_seconds(kMoveCost);
+  // In an overload, a shard's load is what it could take, and no move adds capacity except to a new or from a slow one.
+  if (is_stage_overloaded(view)) {
+    trigger.is_active &= deviation > 0 && (!has_full_weight || (is_congested && view.role == kSinkRole));
+  } else if (view.is_overloaded && (view.role == kSinkRole || view.is_downstream_overloaded ||
+                                    view.has_reported_overload(Overload::kIngress))) {
+    trigger.is_active &= deviation > 0 ? view.is_slow(shard) : trigger.is_joining;
+  }
 }
 
 }  // namespace eagerpipe

@@ -4,11 +4,30 @@
 #include <numeric>
 #include <set>
 
+#include <spdlog/spdlog.h>
+
 #include "base/load_control.h"
 #include "controller/holder_changes.h"
+#include "controller/standby_planner.h"
 
 namespace eagerpipe {
 namespace {
+
+/// In multiples of the mean partition's load.
+constexpr double kMaxLightLoad = 8;
+/// The excess of a shard's level for which a heavy partition moves. Its move delays a stream that always has a chunk in
+/// flight, so light ones remove a smaller excess.
+constexpr double kMinExcessForHeavyMove = 0.12;
+/// A shard that is busier than the first value takes load only from a busier or congested one, and above the second
+/// only from one with a lowered weight.
+constexpr double kBusyCpuUtilization = 0.5;
+constexpr double kMaxCpuUtilization = 0.85;
+/// What a backfill costs, relative to the replay of a new primary through all stages.
+constexpr double kBackfillCost = 1.0 / 3;
+/// One heavy partition must not exhaust the budget, because the light ones beside it may have to move next.
+constexpr double kMaxMoveCost = 0.01;
+/// A node that a lagging partition has left earlier than this many others is tried again.
+constexpr size_t kMaxReplacedNodeCount = 4;
 
 bool has_several_zones(const RoleView& view) {
   std::set<std::string_view> zones;
@@ -41,12 +60,10 @@ MovePlanner::MovePlanner(const RoleView& view, std::vector<PartitionInfo>& parti
          {&primary.max_loads[kTransmit], &primary.max_loads[kReceive], &backup.max_loads[kReceive]}) {
       *max_load = std::max(*max_load, get_load(id));
     }
-    if (is_heavy(id) || get_load(id) < kLoadControl.min_move_load) {
-      // The nominal load of idle partitions is no reason to move a heavy one.
-      const double load = get_load(id) - (is_heavy(id) ? 0 : view.load->idle_load);
-      primary.coarse_loads[kTransmit] += load;
-      primary.coarse_loads[kReceive] += load;
-      backup.coarse_loads[kReceive] += load;
+    if (is_heavy(id)) {
+      primary.heavy_loads[kTransmit] += get_load(id);
+      primary.heavy_loads[kReceive] += get_load(id);
+      backup.heavy_loads[kReceive] += get_load(id);
     }
     if (is_stable(id)) {
       primary.partitions[kTransmit].push_back(id);
@@ -78,12 +95,11 @@ double MovePlanner::compute_reachable_level(LoadDirection direction) {
 }
 
 bool MovePlanner::is_heavy(PartitionId id) const {
-  return get_load(id) > kLoadControl.urgent_move_budget * layout_.get_full_load(kTransmit);
+  return get_load(id) > kMaxLightLoad || is_dominant(id);
 }
 
-bool MovePlanner::is_far_above_mean(PartitionId id) const {
-  constexpr double kMaxLightLoad = 8;
-  return get_load(id) > kMaxLightLoad || is_heavy(id);
+bool MovePlanner::is_dominant(PartitionId id) const {
+  return get_load(id) > kLoadControl.urgent_move_budget * layout_.get_full_load(kTransmit);
 }
 
 bool MovePlanner::is_stable(PartitionId id) const {
@@ -97,8 +113,8 @@ bool MovePlanner::is_stable(PartitionId id) const {
 /// A swap copies nothing, so it always has the larger budget. The smaller budget admits at least two partitions.
 bool MovePlanner::has_budget(ShardId shard, LoadDirection direction, bool is_urgent) {
   const double share = is_urgent || direction == kTransmit ? kLoadControl.urgent_move_budget : kLoadControl.move_budget;
-  return has_role_budget() && shards_[shard].moved_loads[direction] < std::max(share * layout_.get_full_load(direction),
-                                                                               2 * share / kLoadControl.move_budget);
+  return budget_ > 0 && shards_[shard].moved_loads[direction] <
+                            std::max(share * layout_.get_full_load(direction), 2 * share / kLoadControl.move_budget);
 }
 
 bool MovePlanner::may_take_load(ShardId shard, LoadDirection direction, bool is_urgent) {
@@ -115,6 +131,13 @@ bool MovePlanner::may_become_backup(PartitionId id, ShardId target, bool is_urge
          (!view_.is_same_zone(primary.node, target.node) || view_.is_same_zone(primary.node, backup.node));
 }
 
+bool MovePlanner::is_better_target(ShardId source, ShardId target) {
+  const double utilization = view_.get_cpu_utilization(target);
+  const bool is_less_busy = utilization <= std::max(view_.get_cpu_utilization(source), kBusyCpuUtilization);
+  return view_.get_weight(source) < 1 ||
+         (utilization < kMaxCpuUtilization && (view_.is_slow(source) || (is_less_busy && !shards_[target].is_avoided)));
+}
+
 /// A more distant holder would need new links to its peers in every role.
 bool MovePlanner::is_near(ShardId primary, ShardId target) const {
   const auto& followers = layout_.get_usage(primary).follower_counts;
@@ -127,17 +150,16 @@ bool MovePlanner::is_near(ShardId primary, ShardId target) const {
 bool MovePlanner::lowers_maximum(PartitionId id, LoadDirection direction, ShardId source, ShardId target) {
   const double increase = layout_.compute_level(target, direction, get_load(id));
   const double margin = std::min(increase, kLoadControl.imbalance_tolerance);
-  return get_load(id) >= kLoadControl.min_move_load * view_.get_weight(source) &&
+  return get_load(id) >= kLoadControl.min_move_load * view_.get_weight(source) && is_better_target(source, target) &&
          layout_.get_level(target, direction) + increase + margin < layout_.get_level(source, direction) &&
-         (!is_heavy(id) ||
-          layout_.compute_level(target, direction, shards_[target].coarse_loads[direction]) + increase <= 1 ||
-          separates_heavy_partitions(id, direction, source, target));
+         (!is_heavy(id) || separates_heavy_partitions(id, direction, source, target));
 }
 
 bool MovePlanner::separates_heavy_partitions(PartitionId id, LoadDirection direction, ShardId source, ShardId target) {
-  return layout_.compute_level(target, direction, shards_[target].coarse_loads[direction] + get_load(id)) +
-             kLoadControl.imbalance_tolerance <
-         layout_.compute_level(source, direction, shards_[source].coarse_loads[direction]);
+  return is_better_target(source, target) &&
+         layout_.compute_level(target, direction, shards_[target].heavy_loads[direction] + get_load(id)) +
+                 kLoadControl.imbalance_tolerance <
+             layout_.compute_level(source, direction, shards_[source].heavy_loads[direction]);
 }
 
 void MovePlanner::move_misplaced_partitions() {
@@ -243,24 +265,24 @@ void MovePlanner::relieve_full_shards() {
 /// The target may exceed `level` afterwards, until it has shed light partitions in its turn.
 void MovePlanner::separate_heavy_partitions(ShardId source, LoadDirection direction, double level) {
   const Shard& state = shards_[source];
-  for (const PartitionId id : state.partitions[direction]) {
-    if (!is_heavy(id) || state.is_moving_heavy_partition ||
-        layout_.compute_level(source, direction, state.coarse_loads[direction]) <= level) {
-      return;
-    }
-    if (!is_stable(id)) {
-      continue;
-    }
+  const auto may_move = [&](PartitionId id) {
+    return is_heavy(id) && is_stable(id) && budget_ > 0 &&
+           layout_.get_level(source, direction) > level + kMinExcessForHeavyMove;
+  };
+  for (const PartitionId id : direction == kTransmit ? state.partitions[direction] : std::vector<PartitionId>()) {
     const ShardId backup = partitions_[id].holders[1].shard;
-    if (direction == kTransmit && separates_heavy_partitions(id, direction, source, backup)) {
-      if (may_take_load(backup, direction, true)) {
-        swap_holders(id);
-      }
+    if (may_move(id) && separates_heavy_partitions(id, direction, source, backup) &&
+        may_take_load(backup, direction, true)) {
+      swap_holders(id);
+    }
+  }
+  for (const PartitionId id : state.partitions[direction]) {
+    const auto is_better = [&](ShardId shard) { return separates_heavy_partitions(id, direction, source, shard); };
+    if (!may_move(id) || state.is_moving_heavy_partition) {
       continue;
     }
     // For kTransmit, a later round swaps with the new backup.
-    if (const auto target = choose_heavy_backup(
-            id, [&](ShardId shard) { return separates_heavy_partitions(id, direction, source, shard); })) {
+    if (const auto target = choose_heavy_backup(id, is_better)) {
       move_backup(id, *target);
     }
   }
@@ -272,7 +294,7 @@ std::optional<ShardId> MovePlanner::choose_heavy_backup(PartitionId id, absl::Fu
     if (is_near(partitions_[id].holders[0].shard, shard) && !shards_[shard].is_moving_heavy_partition &&
         may_become_backup(id, shard, true) && is_allowed(shard)) {
       const std::pair candidate(
-          layout_.compute_level(shard, kReceive, shards_[shard].coarse_loads[kReceive] + get_load(id)), shard);
+          layout_.compute_level(shard, kReceive, shards_[shard].heavy_loads[kReceive] + get_load(id)), shard);
       best = std::min(best.value_or(candidate), candidate);
     }
   }
@@ -289,39 +311,46 @@ void MovePlanner::pin_partition(PartitionId id) {
   }
 }
 
-bool MovePlanner::try_promote_backup(PartitionId id) {
-  const ShardId backup = partitions_[id].holders[1].shard;
-  const bool has_room =
-      may_take_load(backup, kTransmit, true) &&
-      layout_.compute_level(backup, kTransmit, shards_[backup].coarse_loads[kTransmit] + get_load(id)) <=
-          std::max(1.0, get_load(id) / layout_.get_full_load(kTransmit)) + kLoadControl.max_imbalance_tolerance;
-  if (has_room) {
-    swap_holders(id);
+void MovePlanner::replace_candidate(PartitionId id, std::vector<NodeId>& replaced_nodes) {
+  PartitionInfo& partition = partitions_[id];
+  const std::span recent_nodes = std::span(replaced_nodes).last(std::min(replaced_nodes.size(), kMaxReplacedNodeCount));
+  const auto is_new = [&](ShardId shard) { return std::ranges::count(recent_nodes, shard.node) == 0; };
+  if (partition.standbys.empty()) {
+    // Two holders hand nothing over, so the controller exchanges them, and replaces the backup, in turn.
+    const std::optional<ShardId> target =
+        replaced_nodes.size() % 2 == 0 ? std::nullopt : choose_heavy_backup(id, is_new);
+    replaced_nodes.push_back(partition.holders[target ? 1 : 0].shard.node);
+    return target ? move_backup(id, *target) : swap_holders(id);
   }
-  return has_room;
-}
-
-bool MovePlanner::try_replace_backup(PartitionId id, const std::set<NodeId>& excluded_nodes) {
-  const auto target = choose_heavy_backup(id, [&](ShardId shard) { return !excluded_nodes.contains(shard.node); });
+  const StandbyPlanner standby_planner(view_);
+  const std::optional<ShardId> target = layout_.choose_standby(partition.holders[0].shard, [&](ShardId shard) {
+    return is_new(shard) && standby_planner.may_replace_standby(partition, shard.node) && !view_.is_slow(shard) &&
+           shards_[shard].heavy_loads[kTransmit] < get_load(id) / 2;
+  });
+  replaced_nodes.push_back(partition.standbys[0].shard.node);
   if (target) {
-    move_backup(id, *target);
+    const PartitionInfo before = partition;
+    partition.standbys[0] = view_.make_holder(*target, HolderState::kBackfilling);
+    finish_holder_change(before, partition);
+    frozen_partitions_.insert(id);
+    has_moved_ = true;
   }
-  return target.has_value();
 }
 
 void MovePlanner::shed_load(ShardId source, LoadDirection direction, double level) {
-  separate_heavy_partitions(source, direction, std::max(level, 1.0));
-  const bool is_urgent = view_.congested_shards.contains(source);
-  std::vector<PartitionId> ids = shards_[source].partitions[direction];
-  if (view_.get_weight(source) > 2 * kLoadControl.min_holder_weight) {
-    // A heavy partition would only pass most of the excess on, and its move replays the most input.
-    std::ranges::stable_partition(ids, [this](PartitionId id) { return !is_far_above_mean(id); });
+  separate_heavy_partitions(source, direction, level);
+  const bool is_urgent = view_.is_slow(source);
+  if (!is_urgent && shards_[source].is_moving_heavy_partition &&
+      layout_.get_level(source, direction) < level + 2 * kLoadControl.max_imbalance_tolerance) {
+    return;
   }
-  for (const PartitionId id : ids) {
-    if (layout_.get_level(source, direction) <= level || !has_budget(source, direction, is_urgent)) {
+  for (const PartitionId id : shards_[source].partitions[direction]) {
+    // Swaps are spread over many targets, whose budgets limit them.
+    if (layout_.get_level(source, direction) <= level ||
+        !(direction == kTransmit ? budget_ > 0 : has_budget(source, direction, true))) {
       return;
     }
-    if (!is_stable(id)) {
+    if (!is_stable(id) || (is_heavy(id) && layout_.get_level(source, direction) <= level + kMinExcessForHeavyMove)) {
       continue;
     }
     const ShardId primary = partitions_[id].holders[0].shard;
@@ -332,7 +361,7 @@ void MovePlanner::shed_load(ShardId source, LoadDirection direction, double leve
       }
     } else if (const auto target = layout_.choose_backup(partitions_[id].holders, get_load(id), [&](ShardId shard) {
                  return is_near(primary, shard) && lowers_maximum(id, direction, source, shard) &&
-                        may_become_backup(id, shard, false);
+                        may_become_backup(id, shard, true);
                })) {
       move_backup(id, *target);
     }
@@ -359,7 +388,7 @@ void MovePlanner::attract_load(ShardId target, LoadDirection direction, double l
       return;
     }
     const PartitionId id = std::ranges::max(ids, {}, [&](PartitionId candidate) {
-      return std::pair(!is_far_above_mean(candidate), layout_.get_level(get_source(candidate), direction));
+      return std::pair(is_heavy(candidate), layout_.get_level(get_source(candidate), direction));
     });
     direction == kTransmit ? swap_holders(id) : move_backup(id, target);
   }
@@ -390,12 +419,16 @@ void MovePlanner::record_move(PartitionId id, LoadDirection direction, ShardId s
   for (const auto& [shard, sign] : {std::pair(source, -1), std::pair(target, 1)}) {
     Shard& state = shards_[shard];
     state.moved_loads[direction] += std::max(get_load(id), kLoadControl.min_move_load);
-    state.coarse_loads[direction] += is_heavy(id) ? sign * get_load(id) : 0;
+    state.heavy_loads[direction] += is_heavy(id) ? sign * get_load(id) : 0;
     state.is_moving = true;
     state.is_moving_heavy_partition |= is_heavy(id) && direction == kReceive;
   }
+  spdlog::debug("the {} of {} partition {} with load {:.1f} moves from node {} to node {}",
+                direction == kTransmit ? "primary" : "backup", view_.role, id, get_load(id),
+                view_.nodes[source.node].name, view_.nodes[target.node].name);
   has_moved_ = true;
-  moved_fraction_ += (get_load(id) - view_.load->idle_load) / static_cast<double>(partitions_.size());
+  const double fraction = std::max(get_load(id), kLoadControl.min_move_load) / static_cast<double>(partitions_.size());
+  budget_ -= (direction == kTransmit ? 1 : kBackfillCost) * std::min(fraction, kMaxMoveCost);
 }
 
 }  // namespace eagerpipe

@@ -21,17 +21,19 @@ class MovePlanner {
 
   const Layout& get_layout() const { return layout_; }
   bool has_moved() const { return has_moved_; }
-  /// The fraction of the role's bytes per second that has moved in this round.
-  double get_moved_fraction() const { return moved_fraction_; }
-  /// Later moves start only while get_moved_fraction() is below `max_fraction`.
-  void limit_moved_fraction(double max_fraction) { max_moved_fraction_ = max_fraction; }
-  bool has_role_budget() const { return moved_fraction_ < max_moved_fraction_; }
+  /// The fraction of the role's load that may still move. Each move lowers it, and moves for load stop at 0.
+  double get_budget() const { return budget_; }
+  void set_budget(double fraction) { budget_ = fraction; }
   /// Whether `shard` takes part in a move of this round, or in a backfill.
   bool is_moving(ShardId shard) { return shards_[shard].is_moving; }
   /// The level at which the shards can meet. It is below 1 if single partitions keep some shards above it.
   double compute_reachable_level(LoadDirection direction);
 
+  /// Such a partition has a heavy stream. Bytes cost less CPU time in its large chunks than in those of light streams,
+  /// so a shard that traded one kind for the other would only look balanced.
   bool is_heavy(PartitionId id) const;
+  /// Whether it alone exceeds the load that may move off one shard at once.
+  bool is_dominant(PartitionId id) const;
   /// Whether it has two complete and healthy holders and no move in progress, and is not frozen.
   bool is_stable(PartitionId id) const;
 
@@ -39,9 +41,10 @@ class MovePlanner {
   void pin_partition(PartitionId id);
   /// Keeps all later moves of this round from changing the partition.
   void freeze_partition(PartitionId id) { frozen_partitions_.insert(id); }
-  /// These move a stable heavy partition, to a shard that has few others. They return false if there is none.
-  bool try_promote_backup(PartitionId id);
-  bool try_replace_backup(PartitionId id, const std::set<NodeId>& excluded_nodes);
+  /// Only slow shards pass load to it in this round.
+  void avoid_shard(ShardId shard) { shards_[shard].is_avoided = true; }
+  /// Gives a stable partition a holder on a node that is not among `replaced_nodes`, and appends the one that leaves.
+  void replace_candidate(PartitionId id, std::vector<NodeId>& replaced_nodes);
   /// Moves copies off draining nodes, out of slow pairs, and into separate zones.
   void move_misplaced_partitions();
   /// Moves copies off shards that refuse data, as far as others have room. Often only more data would free their space.
@@ -54,22 +57,22 @@ class MovePlanner {
   struct Shard {
     /// The partitions that may move, heaviest first: for kTransmit its primaries, and for kReceive its backups.
     std::array<std::vector<PartitionId>, 2> partitions;
-    /// The load that no move of a light partition evens out: of heavy ones, and of those not worth a move.
-    std::array<double, 2> coarse_loads{};
+    /// The load of its heavy partitions.
+    std::array<double, 2> heavy_loads{};
     /// The load of its heaviest partition, before this round.
     std::array<double, 2> max_loads{};
     /// The load that has been swapped in this round, and the load that is being copied.
     std::array<double, 2> moved_loads{};
+    bool is_avoided = false;
     bool is_moving = false;
     bool is_moving_heavy_partition = false;
   };
 
   double get_load(PartitionId id) const { return view_.load->get_expected(id); }
-  /// A stream of such a partition probably has a chunk in flight at any time, which a move delays.
-  bool is_far_above_mean(PartitionId id) const;
   bool has_budget(ShardId shard, LoadDirection direction, bool is_urgent);
   bool may_take_load(ShardId shard, LoadDirection direction, bool is_urgent);
   bool may_become_backup(PartitionId id, ShardId target, bool is_urgent);
+  bool is_better_target(ShardId source, ShardId target);
   bool is_near(ShardId primary, ShardId target) const;
   bool lowers_maximum(PartitionId id, LoadDirection direction, ShardId source, ShardId target);
   bool separates_heavy_partitions(PartitionId id, LoadDirection direction, ShardId source, ShardId target);
@@ -88,8 +91,7 @@ class MovePlanner {
   std::map<ShardId, Shard> shards_;
   std::set<PartitionId> frozen_partitions_;
   bool has_moved_ = false;
-  double moved_fraction_ = 0;
-  double max_moved_fraction_ = INFINITY;
+  double budget_ = INFINITY;
 };
 
 }  // namespace eagerpipe

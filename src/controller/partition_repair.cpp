@@ -190,10 +190,18 @@ class Repair {
       }
     }
     for (const SynchronizedFollower& follower : report.synchronized_followers) {
-      if (is_from_primary(follower.partition, follower.term)) {
+      if (is_from_primary(follower.partition, follower.term) && !may_wait(partitions_[follower.partition])) {
         record_synchronized_follower(follower);
       }
     }
+  }
+
+  /// The end of a move for load restores no copy, and no drain waits for it.
+  bool may_wait(const PartitionInfo& partition) const {
+    return !view_.is_planning_round && partition.min_copy_epoch > 0 &&
+           has_two_complete_copies(view_.nodes, partition) &&
+           std::ranges::all_of(partition.list_copies(),
+                               [this](ShardId shard) { return view_.is_eligible(shard.node); });
   }
 
   void record_synchronized_follower(const SynchronizedFollower& follower) {

@@ -24,8 +24,8 @@ struct NodeObservation {
   bool has_no_copies = false;
   /// For how long its next heartbeat has been overdue.
   Duration heartbeat_delay{};
-  /// One per shard, above 0 and at most 1; empty if all are 1.
-  std::vector<double> weights;
+  /// Of each of its shards: above 0, and at most 1.
+  double weight = 1;
   /// It is impaired only because its role cannot serve there, so it may follow until its copies have moved.
   bool still_replicates = false;
   /// Why routes cannot pass through it; usually empty.
@@ -75,27 +75,27 @@ struct RoleView {
   /// Indexed by NodeId.
   std::vector<NodeObservation> observations;
   const RoleLoad* load = &kUniformLoad;
-  /// Those whose delay is an outlier at present. They get no further load.
+  /// Those whose delay is an outlier at present, or whose streams fall behind. They get no further load.
   std::set<ShardId> congested_shards;
   std::map<NodePair, PairState> slow_pairs;
   /// Even the better shards have a standing delay.
   bool is_overloaded = false;
-  /// While the role is overloaded, the half of its shards with the longer delays.
-  std::set<ShardId> delayed_shards;
   /// The PartitionInfo::index_offset of a partition that starts from its disks now.
   uint64_t index_offset = 0;
   /// Admission has recently limited the input for lack of a stage's or the sink's capacity.
   bool is_downstream_overloaded = false;
   /// By partition, the highest that a primary has reported to this leader. It may be empty.
   std::span<const uint64_t> committed_indexes;
-  /// While the role is overloaded, the shards whose delay is far below the usual one.
-  std::set<ShardId> underused_shards;
   /// As LogReport::backlogged_partitions, of all ingress shards. It may have invalid identifiers.
   std::set<PartitionId> backlogged_partitions;
   /// As ControllerSettings::holder_count.
   size_t holder_count = 3;
+  /// The partitions have standbys, so their holders avoid a slow one by themselves.
+  bool has_standbys = false;
   /// Whether the map takes over the holders' handovers now. Clients know them already, so they share few map versions.
   bool adopts_planned_changes = true;
+  /// Whether moves for load start and end now. In a large cluster they share those versions too.
+  bool is_planning_round = true;
 
   bool has_reported_overload(Overload overload) const {
     return std::ranges::any_of(observations, [overload](const NodeObservation& observation) {
@@ -111,18 +111,21 @@ struct RoleView {
     return nodes[node].role == role && nodes[node].state == NodeState::kUp && !observations[node].is_impaired;
   }
 
-  double get_weight(ShardId shard) const {
-    const std::vector<double>& weights = observations[shard.node].weights;
-    return shard.index < weights.size() ? weights[shard.index] : 1;
+  double get_weight(ShardId shard) const { return observations[shard.node].weight; }
+
+  bool is_slow(ShardId shard) const { return get_weight(shard) < 1 || congested_shards.contains(shard); }
+
+  /// As LogReport::cpu_utilization; 0 without a report.
+  double get_cpu_utilization(ShardId shard) const {
+    const std::span<const LogReport> reports = observations[shard.node].reports;
+    return shard.index < reports.size() ? reports[shard.index].cpu_utilization : 0;
   }
 
   /// Over the eligible shards; 1 if there is none, because it is a divisor.
   double sum_weights() const {
     double sum = 0;
     for (size_t node = 0; node < nodes.size(); ++node) {
-      for (size_t index = 0; index < nodes[node].shards.size() && is_eligible(node); ++index) {
-        sum += get_weight({static_cast<NodeId>(node), static_cast<uint16_t>(index)});
-      }
+      sum += is_eligible(node) ? observations[node].weight * static_cast<double>(nodes[node].shards.size()) : 0;
     }
     return sum > 0 ? sum : 1;
   }

@@ -35,7 +35,12 @@ bool StandbyPlanner::may_join(const PartitionInfo& partition, NodeId node) const
   return may_stand_by(partition, node) && fits_holders(partition.standbys, node);
 }
 
-bool StandbyPlanner::fits_holders(const Holders& holders, NodeId node) const {
+bool StandbyPlanner::may_replace_standby(const PartitionInfo& partition, NodeId node) const {
+  return node != partition.standbys[0].shard.node && may_stand_by(partition, node) &&
+         fits_holders(std::span(partition.standbys).subspan(1), node);
+}
+
+bool StandbyPlanner::fits_holders(std::span<const Holder> holders, NodeId node) const {
   return std::ranges::none_of(holders, [&](const Holder& holder) {
     return view_.is_same_host(holder.shard.node, node) ||
            view_.get_pair_state(holder.shard.node, node) == PairState::kStalled ||

@@ -18,12 +18,14 @@ class StandbyPlanner {
   /// Removes the standbys that have failed or are misplaced, and adds the missing ones. It copies no payload, so it
   /// needs no budget.
   void update_standbys(PartitionInfo& partition, const Layout& layout) const;
+  /// Whether `node` holds nothing of the partition, and could take the place of its first standby.
+  bool may_replace_standby(const PartitionInfo& partition, NodeId node) const;
 
  private:
   bool may_stand_by(const PartitionInfo& partition, NodeId node) const;
   bool may_join(const PartitionInfo& partition, NodeId node) const;
   /// Whether `node` reaches all of `holders`, and shares neither a host nor a zone with any.
-  bool fits_holders(const Holders& holders, NodeId node) const;
+  bool fits_holders(std::span<const Holder> holders, NodeId node) const;
   bool is_valid(const PartitionInfo& partition, const Holder& standby) const;
   bool lacks_standby(const PartitionInfo& partition) const;
 

@@ -95,6 +95,7 @@ LogReport Shard::get_report() const {
   }
   LogReport report = log_ == nullptr ? LogReport{} : log_->get_report();
   report.role_error = role_->describe_impairment();
+  report.cpu_utilization = static_cast<float>(context_->loop.measure_utilization());
   report.overload = role_->get_overload();
   report.backlogged_partitions = role_->list_backlogged_partitions();
   return report;

@@ -173,6 +173,8 @@ struct LogReport {
   /// The partitions whose last full holder has no space for the next entry of its backfill.
   std::vector<PartitionTerm> blocked_backfills;
   Overload overload = Overload::kNone;
+  /// The recent fraction of the shard's time that was not idle.
+  float cpu_utilization = 0;
   /// The ingress partitions in which a stream's results are late. A new primary of ingress or sink would discard the
   /// stages' work on them.
   std::vector<PartitionId> backlogged_partitions;
@@ -184,7 +186,7 @@ struct LogReport {
   void serialize(Archive& archive) {
     archive(positions, synchronized_followers, follower_delays, corrupt_copies, disk_error, role_error, partition_loads,
             write_delay, last_write_duration, used_fraction, capacity_bytes, blocked_partitions, blocked_backfills,
-            overload, backlogged_partitions, leadership_changes, blocked_elections);
+            overload, cpu_utilization, backlogged_partitions, leadership_changes, blocked_elections);
   }
 };
 

@@ -14,6 +14,9 @@ namespace {
 
 using Peers = std::vector<PeerLoad*>;
 
+/// The fraction of its share by which the demand of a shard without a queue may exceed it.
+constexpr double kExcessTolerance = 0.08;
+
 /// Keeps the peers that satisfy `predicate`, unless none does.
 void prefer_peers(Peers& peers, auto predicate) {
   if (std::ranges::any_of(peers, [&](const PeerLoad* peer) { return predicate(*peer); })) {
@@ -343,7 +346,9 @@ OverloadNotice compute_excess(PeerLoads peers, const PeerLoad& peer) {
   const bool has_underused_peer = std::ranges::any_of(peers, [&](const PeerLoad* other) {
     return other->report.demand < other->weight * total_demand * (1 - kLoadControl.capacity_margin);
   });
-  const double tolerance = is_overloaded(peer) && has_underused_peer ? 0 : kLoadControl.share_tolerance;
+  const double tolerance = is_overloaded(peer) && has_underused_peer ? 0
+                           : is_overloaded(peer)                     ? kLoadControl.share_tolerance
+                                                                     : kExcessTolerance;
   if (!has_queueing || demand <= share * (1 + tolerance)) {
     return {};
   }

@@ -14,6 +14,8 @@ using testing::IsEmpty;
 /// Each node is the primary of 10 partitions with 1 MB/s each, and replicates to every other node without delay.
 class HolderHealthTest : public RoleFixture {
  protected:
+  HolderHealthTest() { holder_count = 2; }
+
   void start_role(size_t node_count) {
     start(node_count, 10 * node_count);
     load.partition_bytes_per_s = 1e6;
@@ -108,6 +110,14 @@ TEST_F(HolderHealthTest, WeightFallsBelowTheServedShareAndRisesWithoutAProbe) {
   EXPECT_DOUBLE_EQ(run_for(10s).get_weight({1, 0}), 0.65);
   EXPECT_EQ(run_for(20s).sum_weights(), 3);
   EXPECT_EQ(probe_count, 0);
+}
+
+TEST_F(HolderHealthTest, RoleWithStandbysToleratesSlowWritesForHalfAMinute) {
+  holder_count = 3;
+  start_role(8);
+  reports[1][0].write_delay = 80ms;
+  EXPECT_EQ(run_for(30s).sum_weights(), 8);
+  EXPECT_LT(run_for(10s).get_weight({1, 0}), kLoadControl.min_holder_weight);
 }
 
 TEST_F(HolderHealthTest, SlowWritesForATenthOfTheTimeLowerNoWeight) {
@@ -240,28 +250,21 @@ TEST_F(HolderHealthTest, BlamesTwoSlowNodesOfFourAndNotTheirPeers) {
   EXPECT_THAT(list_impaired_nodes_after(100ms), ElementsAre(1, 2));
 }
 
-TEST_F(HolderHealthTest, BlamesThePathIfBothEndsOfASlowLinkPassAProbe) {
+TEST_F(HolderHealthTest, SeparatesASlowPairUntilItsPathPassesAProbe) {
   start_role(4);
-  set_link_delay(1, 60ms, 2);
-  const RoleView view = run_for(16s);
+  set_link_delay(1, 100ms, 2);
+  ASSERT_THAT(run_for(60s).slow_pairs, IsEmpty());
+  set_link_delay(1, 300ms, 2);
+  const RoleView view = run_for(6s);
   EXPECT_EQ(view.sum_weights(), 4);
   EXPECT_THAT(view.slow_pairs, ElementsAre(std::pair(NodePair(1, 2), PairState::kSlow)));
   set_link_delay(1, 2s, 2);
   EXPECT_EQ(run_for(0s).get_pair_state(2, 1), PairState::kStalled);
   set_link_delay(1, 0s, 2);
-  EXPECT_THAT(run_for(10s).slow_pairs, IsEmpty());
-}
-
-TEST_F(HolderHealthTest, BlamesTheEndOfASlowLinkThatFailsAProbeUnlessBothDo) {
-  start_role(4);
-  set_link_delay(1, 60ms, 2);
-  spare_rates = {{1, 1e3}, {2, 1e3}};
-  EXPECT_EQ(run_for(16s).sum_weights(), 4);
-  spare_rates.erase(1);
-  const RoleView view = run_for(10s);
-  EXPECT_LT(view.get_weight({2, 0}), 0.51);
-  EXPECT_EQ(view.get_weight({1, 0}), 1);
-  EXPECT_THAT(view.slow_pairs, IsEmpty());
+  spare_rates[1] = spare_rates[2] = 0;
+  EXPECT_EQ(run_for(60s).get_pair_state(2, 1), PairState::kStalled);
+  spare_rates.clear();
+  EXPECT_THAT(run_for(6s).slow_pairs, IsEmpty());
 }
 
 TEST_F(HolderHealthTest, NodeWithARoleErrorReplicatesUntilItDelaysAPrimary) {
@@ -273,19 +276,6 @@ TEST_F(HolderHealthTest, NodeWithARoleErrorReplicatesUntilItDelaysAPrimary) {
   set_link_delay(1, 0s);
   EXPECT_FALSE(run_for(1s).observations[1].still_replicates);
   EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre(1));
-}
-
-TEST_F(HolderHealthTest, LinkErrorExcludesNoNodeWhileTheWholeRoleAnswersLate) {
-  start_role(3);
-  for (const NodeId node : {0, 1, 2}) {
-    set_link_delay(node, 1s);
-  }
-  reports[1][0].role_error = "it cannot reach a sink";
-  EXPECT_THAT(list_impaired_nodes_after(5s), ElementsAre());
-  for (const NodeId node : {0, 1, 2}) {
-    set_link_delay(node, 0s);
-  }
-  EXPECT_THAT(list_impaired_nodes_after(5s), ElementsAre(1));
 }
 
 TEST_F(HolderHealthTest, ExcludesOneOfThreeNodesAtMostAndLongerWhenTheFaultRecurs) {

@@ -43,73 +43,108 @@ TEST_F(PartitionBalancerTest, BackloggedPartitionsLeaveASlowNode) {
   EXPECT_LT(count_primaries()[0], 12);
 }
 
-TEST_F(PartitionBalancerTest, InAnOverloadPartitionsMoveOnlyToAShardWithoutAQueue) {
+TEST_F(PartitionBalancerTest, NewNodeGetsItsShareInAnOverloadOfTheRole) {
   is_overloaded = true;
-  const std::vector<PartitionInfo> before = partitions;
-  run_rounds(Overload::kIngress);
-  EXPECT_TRUE(partitions == before);
-
   mark_backlogged(60);
-  underused_shards.insert({3, 0});
   run_rounds(Overload::kIngress);
   EXPECT_GT(count_primaries()[3], 10);
 }
 
-/// Returns the fraction of the partitions whose holders differ.
-double compute_moved_fraction(const std::vector<PartitionInfo>& before, const std::vector<PartitionInfo>& after) {
-  size_t count = 0;
-  for (size_t id = 0; id < before.size(); ++id) {
-    count += before[id].epoch != after[id].epoch ? 1 : 0;
-  }
-  return static_cast<double>(count) / static_cast<double>(before.size());
-}
-
-/// The primaries of half of 40 nodes have a fifth more than their share, and the others a fifth less.
+/// A role of 200 nodes at rest. Each test then changes the loads, which are in multiples of their mean.
 class MoveBudgetTest : public RoleFixture {
  protected:
+  static constexpr size_t kPartitionCount = 4000;
+
   void SetUp() override {
-    start(40, 4000);
+    start(200, kPartitionCount);
+    run_until_stable();
+    for (PartitionInfo& partition : partitions) {
+      partition.min_copy_epoch = partition.epoch;
+    }
+  }
+
+  /// The primaries of half of the nodes get half more than their share, and the others half less.
+  void skew_loads(size_t parity) {
+    load.expected.clear();
     for (const PartitionInfo& partition : partitions) {
-      load.expected.push_back(partition.get_primary().node % 2 == 0 ? 1.2 : 0.8);
+      load.expected.push_back(partition.get_primary().node % 2 == parity ? 1.5 : 0.5);
     }
   }
 
-  double measure_moves_of_one_second() {
-    const std::vector<PartitionInfo> before = partitions;
-    for (int round = 0; round < 1s / kLoadControl.move_interval; ++round) {
+  void run_for(Duration duration) {
+    for (; duration > 0s; duration -= kLoadControl.move_interval) {
+      const std::vector<PartitionInfo> before = partitions;
       balance();
+      for (size_t id = 0; id < kPartitionCount; ++id) {
+        swap_count += before[id].get_primary() != partitions[id].get_primary() ? 1 : 0;
+      }
+      std::ranges::fill(reports, std::vector<LogReport>(1));
+      report_followers_synchronized();
+      repair();
     }
-    return compute_moved_fraction(before, partitions);
   }
+
+  size_t swap_count = 0;
 };
 
-TEST_F(MoveBudgetTest, ShardsWithoutAQueueShareASmallBudget) {
-  const double fraction = measure_moves_of_one_second();
-  EXPECT_GT(fraction, 0.02);
-  EXPECT_LE(fraction, 0.05);
-}
-
-TEST_F(MoveBudgetTest, SlowShardsMayExceedIt) {
-  for (NodeId node = 0; node < 40; node += 2) {
-    weights[node] = 0.9;
+TEST_F(MoveBudgetTest, LoadsThatNeverSettleMoveFewPartitions) {
+  for (size_t second = 0; second < 40; ++second) {
+    swap_count = second == 20 ? 0 : swap_count;
+    skew_loads(second / 2 % 2);
+    run_for(1s);
   }
-  EXPECT_GT(measure_moves_of_one_second(), 0.1);
+  EXPECT_GT(swap_count, 0U);
+  EXPECT_LT(swap_count, 20 * kPartitionCount / 25);
 }
 
-class SinkBalancerTest : public PartitionBalancerTest {
- protected:
-  SinkBalancerTest() { role = kSinkRole; }
-};
-
-TEST_F(SinkBalancerTest, QueuesAtAllShardsDelayMovesUntilIngressCanReportAnOverload) {
-  is_overloaded = true;
+TEST_F(MoveBudgetTest, MovesForLoadStartAndEndOnlyInPlanningRounds) {
+  weights[7] = 0.5;
+  is_planning_round = false;
   const std::vector<PartitionInfo> before = partitions;
-  run_rounds(Overload::kNone, 6s / kLoadControl.move_interval);
-  EXPECT_TRUE(partitions == before);
+  run_for(2s);
+  ASSERT_TRUE(partitions == before);
+  is_planning_round = true;
+  balance();
+  ASSERT_TRUE(std::ranges::any_of(partitions, is_moving));
+  is_planning_round = false;
+  report_followers_synchronized();
+  EXPECT_FALSE(repair());
+  is_planning_round = true;
+  repair();
+  EXPECT_TRUE(std::ranges::none_of(partitions, is_moving));
+}
 
-  // Without a report, slow disks or distance cause the delay, and the new node is useful.
-  run_rounds();
-  EXPECT_GT(count_primaries()[3], 10);
+TEST_F(MoveBudgetTest, ShardWithoutSpareCpuTimeTakesNoLoad) {
+  skew_loads(0);
+  for (size_t node = 1; node < nodes.size(); node += 2) {
+    reports[node][0].cpu_utilization = 0.9;
+  }
+  const std::vector<double> before = count_primaries();
+  for (int round = 0; round < 20; ++round) {
+    balance();
+  }
+  for (size_t node = 1; node < nodes.size(); node += 2) {
+    EXPECT_LE(count_primaries()[node], before[node]);
+  }
+}
+
+TEST_F(MoveBudgetTest, SlowNodeIsEmptiedAlthoughTheBudgetIsSpent) {
+  for (size_t second = 0; second < 10; ++second) {
+    skew_loads(second / 2 % 2);
+    run_for(1s);
+  }
+  weights[7] = 0.01;
+  run_for(10s);
+  EXPECT_EQ(count_primaries()[7], 0);
+}
+
+TEST_F(MoveBudgetTest, NothingMovesForLoadWhileAllShardsHaveAQueueAndInputIsRefused) {
+  skew_loads(0);
+  is_overloaded = true;
+  for (int round = 0; round < 20; ++round) {
+    reports[0][0].overload = Overload::kIngress;
+    ASSERT_FALSE(balance());
+  }
 }
 
 }  // namespace

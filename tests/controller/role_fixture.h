@@ -34,18 +34,17 @@ class RoleFixture : public testing::Test {
   }
 
   RoleView make_view() const {
-    RoleView view{
-        role,          nodes,         std::vector<NodeObservation>(nodes.size()), &load, congested_shards, slow_pairs,
-        is_overloaded, delayed_shards};
-    view.underused_shards = underused_shards;
+    RoleView view{role,       nodes,        std::vector<NodeObservation>(nodes.size()), &load, congested_shards,
+                  slow_pairs, is_overloaded};
     view.holder_count = holder_count;
+    view.is_planning_round = is_planning_round;
     view.backlogged_partitions = backlogged_partitions;
     for (size_t node = 0; node < nodes.size(); ++node) {
       if (nodes[node].is_running()) {
         view.observations[node] = {reports[node], !unconfirmed_nodes.contains(node), impaired_nodes.contains(node)};
         view.observations[node].still_replicates = replicating_nodes.contains(node);
         if (weights.contains(node)) {
-          view.observations[node].weights.assign(nodes[node].shards.size(), weights.at(node));
+          view.observations[node].weight = weights.at(node);
         }
       }
     }
@@ -149,8 +148,7 @@ class RoleFixture : public testing::Test {
   std::map<NodePair, PairState> slow_pairs;
   std::string role = "ingress";
   bool is_overloaded = false;
-  std::set<ShardId> delayed_shards;
-  std::set<ShardId> underused_shards;
+  bool is_planning_round = true;
   std::set<PartitionId> backlogged_partitions;
   std::set<NodeId> unconfirmed_nodes;
   std::set<NodeId> impaired_nodes;

@@ -149,9 +149,14 @@ TEST(ScenarioScalingTest, FewerBytesKeepThePortUtilization) {
   for (json& role : document["nodes"]) {
     role["port_rates_mbit_s"] = {100};
   }
-  const bench::Report original = simulate_document(document)["metrics"];
+  // The replay of a moved partition would add to the stages' ports.
+  const auto measure_metrics = [&] {
+    return bench::create_report(
+        simulate_scenario(document.dump(), {"routing.node_policy=static_hash"}, spdlog::level::off))["metrics"];
+  };
+  const bench::Report original = measure_metrics();
   bench::scale_scenario_bytes(document, 0.5);
-  const bench::Report scaled = simulate_document(document)["metrics"];
+  const bench::Report scaled = measure_metrics();
   EXPECT_NEAR(scaled["delivered_mbit_s"], original["delivered_mbit_s"].get<double>() / 2, 1);
   // Headers and control messages keep their size.
   EXPECT_NEAR(scaled["max_port_utilization"], original["max_port_utilization"], 0.05);
