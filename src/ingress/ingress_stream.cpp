@@ -426,6 +426,10 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
           (routes_.has_failed_since_result() || begin.chunk.sequence < result_count_ ? get_replay_bytes() : 0));
   begin.chunk.is_quarantined = log_.is_quarantined(begin.chunk.sequence);
   begin.bypass = log_.get_bypass(begin.chunk.sequence);
+  if (begin.bypass.kind == StageBypass::Kind::kAbort && log_.get_record().lanes.is_merged()) {
+    // The sink writes this chunk's events, whose offset counts input bytes, and not those of the merged records.
+    begin.chunk.offset = log_.get_tap_position(log_.get_accepted_position()).byte_count;
+  }
   return begin;
 }
 

@@ -1,5 +1,6 @@
 // A stream in lanes on a simulated cluster with the built-in stages. Its results must equal those of LanePipeline.
 #include <random>
+#include <sstream>
 
 #include <gmock/gmock.h>
 
@@ -288,7 +289,16 @@ TEST_F(LaneClusterTest, AbortOfTheStreamOrOfALaneEndsAll) {
   const auto lane = std::ranges::find_if(streams, [](const auto& entry) { return entry["name"] != "uplink"; });
   send_stream_command("abort_stream", (*lane)["name"]);
   expect_end();
-  EXPECT_THAT(reader_->lines, ::testing::HasSubstr("aborted"));
+  uint64_t end_offset = 0;
+  std::istringstream lines(reader_->lines);
+  for (std::string line; std::getline(lines, line);) {
+    if (const nlohmann::json event = nlohmann::json::parse(line); event["event_type"] == "chunk") {
+      EXPECT_EQ(event["chunk"]["offset"], end_offset);
+      end_offset += event["chunk"]["bytes"].get<uint64_t>();
+    }
+  }
+  EXPECT_GT(end_offset, 0U);
+  EXPECT_THAT(reader_->lines, ::testing::HasSubstr(fmt::format("aborted at offset {};", end_offset)));
   EXPECT_EQ(tap_->refusal.value().cause, StreamRefused::Cause::kDataLost);
 }
 
