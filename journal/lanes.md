@@ -41,6 +41,39 @@ releases a round once it is accepted.
 
 A round is one ordinary chunk, not K of them. Lane chunks of 250 KB are the size that the data path is tuned for, and the `chunk` events stay those of one lane.
 
+## Where the time goes
+
+Core-s/GB in the median run of [16 lanes](../docs/performance.md#one-stream), with 8 ingress nodes:
+
+| Role | Mix | Its busiest thread | Real traffic | Its busiest thread |
+| --- | --- | --- | --- | --- |
+| Tap | 1.74 | **0.39** | 1.80 | 0.41 |
+| Ingress | 2.25 | 0.31 | 3.19 | **0.51** |
+| Reassembly | 1.93 | 0.28 | 2.97 | 0.43 |
+| Decode | 0.35 | 0.12 | 1.18 | 0.42 |
+| Feature extraction and classification | 0.13 | 0.06 | 0.56 | 0.33 |
+| Sink | 0.17 | 0.09 | 0.55 | 0.31 |
+
+25 Gb/s allows a thread 0.32. The tap's first thread clears a chunk's buffer, waits for four threads to read it, finds its records and computes the stream checksum, in
+that order. On another machine, those threads and a single scan took it from 0.9 to 0.25. Single runs with 8, 10 and 24 lanes gave 18.4, 17.3 and 13.1 Gb/s, so more lanes do not help. The next steps are to read
+one chunk ahead into reused buffers, and to compute the checksum in the reading threads. Real traffic has no thread above 60% of its time; its limit was not found.
+
+For an interface, one thread captured and wrote the spool at 1.3 core-s/GB. Two now take 0.77 and 0.69 on the same machine.
+
+## Table sizes
+
+The goal was that a lane holds 1 Gb/s of real traffic. The input repeats four short public captures, so 3,000 TCP connections per second and Gb/s never close,
+beside 4,200 UDP flows. Each run had 340 s of packet time, which exceeds the TCP timeout.
+
+| `max_state_bytes` | Mb/s | Evicted: established TCP | Answered UDP | Peak memory of `analyze` |
+| --- | --- | --- | --- | --- |
+| 128 MiB, the default | 125 | 0 | 34,884 | 255 MiB |
+| 128 MiB | 150 | 7,507 | 65,325 | 256 MiB |
+| 1 GiB | 1,000 | 0 | 216,910 | 1,370 MiB |
+
+**The default stays, and the goal is missed.** With 1 GiB and 4 GiB ingress logs, a cluster on five busy cores carried about 0.5 Gb/s, and its results paused for 1 to 4.6 s
+again and again. A snapshot copies the whole table in one call, and the log must hold two. Incremental snapshots, or a compact form for idle flows, which now take 640 bytes, must come first.
+
 ## Wrong guesses
 
 - The first comparison with one lane differed in one HTTP status: `decode` measures from the stream's first flow. The splitter now tells every lane that time.
