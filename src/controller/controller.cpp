@@ -54,7 +54,7 @@ Controller::Controller(EventLoop& loop, Transport& transport, const MapView& loc
       routing_(routing),
       membership_(loop, transport, local_map, initial_map_.cluster_id, [this] { send_replies(); }),
       tick_timer_(loop, [this] { tick(); }) {
-  tick_timer_.start_periodic(Membership::kTickInterval);
+  tick_timer_.start_periodic(FailureDetector::kTickInterval);
   store_.start(*this);
 }
 
@@ -143,13 +143,14 @@ void Controller::tick() {
 
 bool Controller::update_candidacy() {
   const Duration now = membership_.get_time();
-  if (is_leader() && (membership_.has_better_peer() || membership_.is_cut_off(*stored_map_)) &&
+  if (is_leader() &&
+      (membership_.get_detector().has_better_peer() || membership_.get_detector().is_cut_off(*stored_map_)) &&
       (!handover_time_ || now >= *handover_time_ + kMinHandoverInterval)) {
     spdlog::warn("this controller resigns, so that one that hears more nodes can lead");
     handover_time_ = now;
   }
   const bool is_handing_over = handover_time_ && now < *handover_time_ + kHandoverDuration;
-  store_.set_candidacy(!is_handing_over && !membership_.is_isolated());
+  store_.set_candidacy(!is_handing_over && !membership_.get_detector().is_isolated());
   return is_handing_over;
 }
 
@@ -307,7 +308,7 @@ RoleView Controller::update_role_view(LogRole& role) {
     if (member != nullptr) {
       view.observations[id] = {.reports = member->heartbeat.reports,
                                .is_confirmed = member->heartbeat.map_version >= role.failure_version,
-                               .heartbeat_delay = membership_.get_heartbeat_delay(*member)};
+                               .heartbeat_delay = membership_.get_detector().get_heartbeat_delay(*member)};
     }
     view.observations[id].has_no_copies = (draft_.*role.partitions).front().epoch > 0;
   }

@@ -55,7 +55,7 @@ class Controller : private MapStoreHandler {
                       ReplyHandler reply);
   /// For the heartbeat of the controller's own node. Nothing while it leads, because only the leader reads the lists.
   std::optional<std::vector<HeartbeatId>> list_recent_heartbeats() const {
-    return is_leader() ? std::nullopt : std::optional(membership_.list_recent_heartbeats());
+    return is_leader() ? std::nullopt : std::optional(membership_.get_detector().list_recent_heartbeats());
   }
   /// Tells the nodes that an operator stops this controller.
   void announce_stop() { membership_.announce_stop(); }

@@ -280,7 +280,7 @@ std::vector<std::string> Controller::list_problems() const {
     problems.emplace_back("the leader waits for more ingress and sink nodes to confirm that etcd has the newest map");
   }
   for (const NodeInfo& node : draft_.nodes) {
-    const Membership::Member* member = node.is_running() ? membership_.find_member(node) : nullptr;
+    const Member* member = node.is_running() ? membership_.find_member(node) : nullptr;
     if (member != nullptr && !member->heartbeat.stage_error.empty()) {
       problems.push_back(fmt::format("node {} {}", node.name, member->heartbeat.stage_error));
     }

@@ -12,14 +12,15 @@ constexpr Duration kSinkReplacementDelay = 3 * kMinFaultDuration;
 
 /// Whether the CPU, ports or backups of a node delay it on other links too. HolderHealth and admission handle that.
 bool has_own_delay(const Membership& membership, const NodeInfo& node) {
-  const Membership::Member* member = membership.find_member(node);
+  const Member* member = membership.find_member(node);
   const auto has_late_follower = [](const LogReport& report) {
     // An entry waits for up to two writes.
     return std::ranges::any_of(report.follower_delays, [&](const FollowerDelay& follower) {
       return follower.delay > kLoadControl.heartbeat_interval + 2 * report.last_write_duration;
     });
   };
-  return member == nullptr || membership.get_heartbeat_delay(*member) > kLoadControl.heartbeat_interval ||
+  return member == nullptr ||
+         membership.get_detector().get_heartbeat_delay(*member) > kLoadControl.heartbeat_interval ||
          std::ranges::any_of(member->heartbeat.reports, has_late_follower);
 }
 
@@ -51,7 +52,7 @@ void LinkFaults::update(const ClusterMap& map, const Membership& membership) {
     return is_in_service_[id] && !has_own_delay(membership, map.nodes[id]);
   };
   for (size_t id = 0; id < map.nodes.size(); ++id) {
-    const Membership::Member* member = map.nodes[id].is_running() ? membership.find_member(map.nodes[id]) : nullptr;
+    const Member* member = map.nodes[id].is_running() ? membership.find_member(map.nodes[id]) : nullptr;
     if (member == nullptr) {
       continue;
     }

@@ -98,7 +98,7 @@ bool has_write_quorum(const ClusterMap& stored_map, const Membership& membership
   std::vector<const NodeInfo*> holders = list_holder_nodes(stored_map);
   std::erase_if(holders, [](const NodeInfo* node) { return !node->is_running(); });
   const size_t saved_count = std::ranges::count_if(holders, [&](const NodeInfo* node) {
-    const Membership::Member* member = membership.find_member(*node);
+    const Member* member = membership.find_member(*node);
     const MapIdentity saved = member != nullptr ? member->saved_map : MapIdentity{};
     // A higher version is another leader's, and may lack the edit.
     return saved.lineage == stored_map.lineage && saved.ballot >= min_ballot && saved.version >= min_version &&
@@ -115,7 +115,7 @@ bool have_sink_primaries_applied(const ClusterMap& stored_map, const Membership&
     // Any holder that runs may be elected.
     return std::ranges::all_of(partition.list_holders(), [&](const Holder& holder) {
       const NodeInfo& node = stored_map.nodes[holder.shard.node];
-      const Membership::Member* member = membership.find_member(node);
+      const Member* member = membership.find_member(node);
       const uint64_t version = member != nullptr ? member->heartbeat.map_version : 0;
       return (version >= min_version && version <= stored_map.version) ||
              (!node.is_running() && holder.shard != partition.get_primary());

@@ -6,88 +6,44 @@
 #include <optional>
 #include <string>
 
-#include "controller/control_messages.h"
 #include "controller/exclusion.h"
-#include "controller/node_reachability.h"
+#include "controller/failure_detector.h"
 #include "routing/map_transfer.h"
 #include "routing/map_view.h"
 #include "transport/transport.h"
 
 namespace eagerpipe {
 
-/// A controller's links to the nodes, and its failure detector. It runs whether or not the controller leads.
-///
-/// Silence is measured in observed time, which advances only while this controller's event loop keeps up. A controller
-/// that was paused or starved therefore blames no node for it.
+/// A controller's links to the nodes, and the members that they have admitted. It runs whether or not the controller
+/// leads.
 class Membership {
  public:
-  static constexpr Duration kTickInterval = 50ms;
-  /// The upper bound of get_failure_timeout.
-  static constexpr Duration kFailureTimeout = kLoadControl.holder_stall_delay;
   /// If no node has joined for this long, probably all that run have.
   static constexpr Duration kSettlingTime = 3s;
-
-  class Session;
-
-  /// The latest process that has connected under a name.
-  struct Member {
-    NodeInfo node;
-    Heartbeat heartbeat;
-    /// The latest answer to request_validation.
-    StageValidationResult validation;
-    /// Of the newest map that it has reported, or that was sent to it.
-    MapIdentity map_identity;
-    /// Its answer to the latest query_map_versions.
-    std::optional<MapIdentity> queried_map;
-    /// Of its latest MapSaved.
-    MapIdentity saved_map;
-    OpenStreams open_streams;
-    std::optional<Duration> first_heartbeat_time;
-    Duration last_heard_time{};
-    /// The decaying maximum of its heartbeats' delays. It starts high, because a process that starts is busy.
-    Duration peak_heartbeat_delay = kHeartbeatInterval * 2;
-    /// Its link closed and a new connection failed, so the process is gone.
-    bool has_exited = false;
-    /// Until then, a refusal of another process with this name is reported.
-    Duration duplicate_end_time{};
-    /// Null without a link.
-    Session* session = nullptr;
-  };
 
   /// `local_map` is the map of the controller's own node. `on_map_saved` is called after each MapSaved.
   Membership(EventLoop& loop, Transport& transport, const MapView& local_map, uint64_t cluster_id,
              std::function<void()> on_map_saved);
   ~Membership();
 
-  /// Call it every kTickInterval.
+  /// Call it every FailureDetector::kTickInterval.
   void advance_time();
-  Duration get_time() const { return observed_time_; }
+  Duration get_time() const { return detector_.get_time(); }
+  const FailureDetector& get_detector() const { return detector_; }
 
   /// Adds the nodes that have joined to `map`, and updates states and incarnations. Returns whether it changed any.
   /// Unless `is_mass_failure_confirmed`, the silence of most nodes of a role is believed only after a long time.
   bool update_nodes(ClusterMap& map, bool is_mass_failure_confirmed = false) const;
   /// Null unless this incarnation of `node` has connected.
   const Member* find_member(const NodeInfo& node) const;
-  /// For how long the next heartbeat has been overdue.
-  Duration get_heartbeat_delay(const Member& member) const;
-  /// Most nodes went silent together, so probably this controller is cut off.
-  bool is_isolated() const;
-  /// `map` has other running controllers, and this one hears none of them, nor most of the other nodes.
-  bool is_cut_off(const ClusterMap& map, Duration min_silence = kFailureTimeout) const;
   /// Standbys that miss nodes, and processes that are refused because their name is in use.
   std::vector<std::string> list_problems(const ClusterMap& map) const;
-  /// Another controller hears nodes that this one does not, and more in total.
-  bool has_better_peer() const { return reachability_.has_better_peer(observed_time_); }
-  std::vector<HeartbeatId> list_recent_heartbeats() const {
-    return reachability_.list_recent_heartbeats(observed_time_);
-  }
   /// Of the nodes of `role` that can join `map`, whether or not it lists them.
   size_t count_connected_nodes(std::string_view role, const ClusterMap& map) const;
-  /// Their incarnations. Empty while this controller is the one that is cut off.
-  std::vector<uint64_t> list_failed_controllers() const;
+  std::vector<uint64_t> list_failed_controllers() const { return detector_.list_failed_controllers(local_map_.get()); }
   size_t get_member_count() const { return members_.size(); }
   /// Time since a name was last heard of for the first time.
-  Duration get_time_since_join() const { return observed_time_ - last_join_time_; }
+  Duration get_time_since_join() const { return get_time() - last_join_time_; }
 
   /// No answer comes without a link.
   PendingProbe start_probe(const NodeInfo& node, uint16_t shard_index, ProbeRequest request);
@@ -114,34 +70,29 @@ class Membership {
   void announce_stop();
 
  private:
+  friend class MemberSession;
+
   bool is_replaced(const NodeHello& hello) const;
   bool is_heard(const Member& member) const;
   Member& admit(const NodeHello& hello);
   /// To the nodes that have no map.
   void send_first_maps();
-  Duration get_silence(const NodeInfo& node) const;
-  Duration get_failure_timeout(const Member* member) const;
   bool update_node_state(NodeInfo& node, const ClusterMap& map, bool is_mass_failure_confirmed) const;
-  bool is_mass_failure(const std::string& role, const ClusterMap& map) const;
 
   EventLoop& loop_;
   Transport& transport_;
   const MapView& local_map_;
   uint64_t cluster_id_;
   std::function<void()> on_map_saved_;
-  TimePoint last_tick_time_;
-  Duration observed_time_{};
   Duration last_join_time_{};
   std::map<std::string, Member> members_;
-  std::list<Session> sessions_;
+  FailureDetector detector_;
+  std::list<MemberSession> sessions_;
   std::map<uint32_t, PendingProbe::weak_type> probes_;
   uint32_t next_probe_id_ = 0;
-  /// As of the last tick.
-  bool are_most_nodes_late_ = false;
   bool is_leader_ = false;
   MapSender sender_{kNodeAudience};
   MapIdentity published_identity_;
-  NodeReachability reachability_;
   std::shared_ptr<const ClusterMap> fetched_map_;
 };
 

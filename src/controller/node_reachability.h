@@ -8,7 +8,7 @@
 namespace eagerpipe {
 
 /// Compares the heartbeats that reach this controller with those that reach the other controllers, its peers, to tell a
-/// failed node from a failed path. Times are those of Membership::get_time.
+/// failed node from a failed path. Times are those of FailureDetector::get_time.
 class NodeReachability {
  public:
   void record_heartbeat(HeartbeatId heartbeat, Duration now);

@@ -127,7 +127,7 @@ std::vector<const NodeInfo*> PipelineProposal::collect_results(const ClusterMap&
       continue;
     }
     has_running_node = true;
-    const Membership::Member* member = membership.find_member(node);
+    const Member* member = membership.find_member(node);
     if (member == nullptr || member->validation.id != id_) {
       pending_nodes.push_back(&node);
     } else if (!member->validation.error.empty()) {
@@ -153,7 +153,7 @@ bool prune_pipelines(ClusterMap& map, const Membership& membership) {
   std::set<uint32_t> used_versions;
   uint32_t min_current_version = map.pipelines.back().version;
   for (size_t node = 0; node < map.nodes.size(); ++node) {
-    const Membership::Member* member = membership.find_member(map.nodes[node]);
+    const Member* member = membership.find_member(map.nodes[node]);
     for (size_t index = 0; member != nullptr && index < member->heartbeat.pipeline_usages.size(); ++index) {
       const PipelineUsage& usage = member->heartbeat.pipeline_usages[index];
       const ShardId shard{static_cast<NodeId>(node), static_cast<uint16_t>(index)};

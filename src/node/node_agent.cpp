@@ -177,7 +177,7 @@ NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeCo
 NodeAgent::~NodeAgent() = default;
 
 bool NodeAgent::has_leader() const {
-  return last_leader_time_ && loop_.get_time() - *last_leader_time_ < Membership::kFailureTimeout;
+  return last_leader_time_ && loop_.get_time() - *last_leader_time_ < FailureDetector::kFailureTimeout;
 }
 
 bool NodeAgent::are_controllers_stopped() const {
