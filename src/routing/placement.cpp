@@ -16,6 +16,8 @@ using Peers = std::vector<PeerLoad*>;
 
 /// The fraction of its share by which the demand of a shard without a queue may exceed it.
 constexpr double kExcessTolerance = 0.08;
+/// A slower CPU delays each chunk too much, even without a queue.
+constexpr double kMinUsableSpeed = 0.1;
 
 /// Keeps the peers that satisfy `predicate`, unless none does.
 void prefer_peers(Peers& peers, auto predicate) {
@@ -360,7 +362,8 @@ OverloadNotice compute_excess(PeerLoads peers, const PeerLoad& peer) {
   }
   return {.excess_fraction = static_cast<float>(1 - share / demand),
           .max_stream_fraction = static_cast<float>(max_stream_rate / demand),
-          .is_urgent = is_overloaded(peer) && compute_alternative_median(peers, peer, is_overloaded).value_or(0) == 0};
+          .is_urgent = (is_overloaded(peer) || peer.report.filler_speed < kMinUsableSpeed) &&
+                       compute_alternative_median(peers, peer, is_overloaded).value_or(0) == 0};
 }
 
 StageSummary summarize_pipeline(PeerLoads peers, size_t node_count, bool has_lost_node) {
