@@ -35,13 +35,16 @@ unread bytes. A value that does not fit starts a new block or template.
 
 ## Measurements
 
-Two sinks with results of 2.9 kB from 8 streams, on tmpfs. The figures are the growth from 218,000 to 872,000 entries, in one run.
+Two sinks with results of 1 to 3 kB from 8 streams, on tmpfs of a busy machine. The figures are the growth from 218,000 to 872,000 entries, for each run.
 
-| Bytes per entry | Before | After |
+| Per entry | Before | After |
 | --- | --- | --- |
-| Resident, after a restart | 249 to 302 | 22 |
-| Allocated, after a restart | | 19 |
+| Resident bytes, after a restart | 271 | 22, 26, 21 |
+| Allocated bytes, after a restart | 260 | 19, 27, 15 |
+| Allocated bytes while running, the mean of both holders | 303 | 14, 23, 8 |
+| CPU time of a restart, until the cluster is healthy | 0.64 µs | 1.0 µs |
 
+**Such a restart takes 60% more CPU time per entry,** because it encodes each row, and decodes it for its checks, its manifest and the sink's loading.
 The rule that shortened the retention of small results, to bound their memory, is deleted.
 
 What still grows with the results is the time of a start and of a failover, which both visit every entry. A partition with many streams also gains less, because each run

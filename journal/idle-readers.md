@@ -16,7 +16,7 @@ CPU time. A reader pinged every sink each 0.6 s, got five confirmations of the m
 | **The sink skips the ticks of such a link** until its next input, output or ping | Chosen. |
 
 The cost: if a sink falls silent while a reader is idle, that reader's next result can be 7 s late, instead of 1.5. A reader that gets results from any sink follows the map, as before.
-`export` always does, because its jobs share the map of another thread. Python readers, and those of 0.3.0, ping as before.
+`export` always does, because its jobs share the map of another thread. Each handover of a sink partition wakes all readers for 15 s. Python readers, and those of 0.3.0, ping as before.
 
 ## Measurements
 
