@@ -32,6 +32,9 @@ Single simulated runs, before the controller's own remedies were deleted. Cells 
 - **A mean over 300 ms shows lasting slowness.** After one pause of 0.4 s it stays above 30 ms for over a second. Evidence now accumulates from the samples of single ticks.
 - **A stream whose chunks arrive without a pause lags.** So does every file, and each of twenty streams that share one link; the handovers stalled those for over 10 s.
   Only a live stream with most of its partition's bytes counts.
+- **A primary's queue shows that it is slow.** A file fills the queue of whichever node it is on. With six files and 30 light streams on three real nodes with two ports of 30 Mb/s,
+  212 to 235 handovers in 65 s cut the throughput from 71 to 53 Mb/s. A partition with a file now stays, and the light ones still leave: 69 Mb/s against 68 without handovers,
+  and a light stream's p99 of 1.1 s against 2.1 s, in one run each. Live streams that saturate every holder were not measured.
 - **A partition with late results should stay.** On a starved host, reassembly is starved too, so the slowest primaries never handed over. It only waits three times as long.
 - **A handover needs no controller.** Without one, the slow first holder reclaimed its partition after 5 s, and took 4.4 s to fetch the payloads. Without that reclaim,
   clients of 0.3.0 would stall. So no handover starts while no controller leads.

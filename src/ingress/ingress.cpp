@@ -401,6 +401,12 @@ void Ingress::on_partition_acquired(PartitionId partition) {
   retry_task_.schedule();
 }
 
+bool Ingress::has_bulk_transfer(PartitionId partition) const {
+  return std::ranges::any_of(streams_by_partition_[partition], [](const IngressStream* stream) {
+    return stream->get_tap() != nullptr && stream->get_tap()->is_stored_input();
+  });
+}
+
 void Ingress::on_partition_lost(PartitionId partition) {
   is_primary_[partition] = false;
   quarantine_read_ = {};

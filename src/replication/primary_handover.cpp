@@ -78,7 +78,8 @@ void Primary::move_partitions(const FollowerLink* backup_link, absl::FunctionRef
   double budget = 0;
   for (const PartitionId partition : led_partitions_) {
     const Partition& state = partitions_[partition];
-    if (state.may_move() && (backup_link == nullptr || state.replicas.front().link.get() == backup_link)) {
+    if (state.may_move() && (backup_link == nullptr || state.replicas.front().link.get() == backup_link) &&
+        !handler_->has_bulk_transfer(partition)) {
       loads.emplace_back(state.estimate_byte_rate(now), partition);
       budget += kMaxRoundFraction * loads.back().first;
     }

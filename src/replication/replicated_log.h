@@ -85,6 +85,8 @@ class LogHandler {
   virtual void on_partition_lost(PartitionId partition) = 0;
   /// Whether a new primary would discard much work.
   virtual bool has_backlog(PartitionId /*partition*/) const { return false; }
+  /// Whether a sender writes as fast as the log allows, and so would fill the queues of any holder.
+  virtual bool has_bulk_transfer(PartitionId /*partition*/) const { return false; }
   /// ReplicatedLog::get_primary_hint may have changed for any partition, without a new map.
   virtual void on_primary_changed() {}
   /// Loads the state that on_committed needs for an entry with `key`; see base/prefetch.h.

@@ -166,6 +166,16 @@ TEST_F(HandoverTest, HedgesTakeATenthOfTheBytesAtMost) {
   EXPECT_LT(count_events("hedged_bytes"), model_.committed_bytes / 9);
 }
 
+TEST_F(HandoverTest, SlowPrimaryKeepsAPartitionUntilItsBulkTransferEnds) {
+  cluster_.get_client(kPrimary).is_bulk_transfer = true;
+  set_write_latency(kPrimary, 80ms);
+  run_load(10s);
+  EXPECT_EQ(count_events("handover_count") + count_events("backup_exchange_count"), 0U);
+  cluster_.get_client(kPrimary).is_bulk_transfer = false;
+  run_load(1s);
+  EXPECT_EQ(find_primary(), kBackup);
+}
+
 TEST_F(HandoverTest, ShortSlownessMovesNothing) {
   for (int round = 0; round < 10; ++round) {
     const NodeId node = round % 2 == 0 ? kPrimary : kBackup;

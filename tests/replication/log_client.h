@@ -68,6 +68,8 @@ class LogClient final : private LogHandler {
   void abandon_oldest_writer();
   void read_entries(PartitionId partition);
 
+  bool is_bulk_transfer = false;
+
  private:
   struct Writer {
     PartitionId partition = 0;
@@ -89,6 +91,7 @@ class LogClient final : private LogHandler {
   void on_partition_acquired(PartitionId partition) override;
   void on_partition_lost(PartitionId partition) override;
   void on_committed(PartitionId partition, const EntryView& entry) override;
+  bool has_bulk_transfer(PartitionId /*partition*/) const override { return is_bulk_transfer; }
   void on_log_writable() override;
   void on_leadership_proved(PartitionId /*partition*/, TimePoint request_time) override { proof_time_ = request_time; }
 
