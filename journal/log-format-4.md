@@ -77,6 +77,9 @@ What remains is about 1.3 microseconds of CPU time per entry, for page faults, B
 Extrapolated, 40 GB of 6 kB results take 9 s on one shard and under 3 s on four, and 40 GB of chunks under 3 s on one. **So one shard misses the goal of 3 s for
 40 GB of small results,** for the reason that [Memory](#memory) gives.
 
+With [packed entries](cold-entries.md), 8.7 GB of 6 kB entries took 1.47, 1.57 and 1.56 s. The replay unpacked entries only to release them or to read one field. Without that, alternating runs took
+1.25, 1.03 and 1.15 s. That extrapolates to 5 s for 40 GB on one shard, so the goal is still missed. The kernel has 30% of what remains, and packing 25%.
+
 Two fixed costs showed only once the payloads were no longer read. On a busy virtual disk, with 33 files:
 
 | Step | Before | Change |
@@ -105,7 +108,7 @@ The last step also removes the start's cost per entry. It needs a further record
 
 ## Room for the packet archive
 
-The archive needs no other change of the format:
+[The archive](packet-archive.md) needed no other change of the format:
 
 - A sealed segment describes itself. Its index has every fragment's position and checksum and every descriptor, so the notes of a segment that is not yet
   archived can be rebuilt without reading payloads. The archive's own index, sorted by stream, is a separate file.

@@ -2,7 +2,7 @@
 """Times `eagerpipe packets` with a cold page cache, on one stream that one node retains whole.
 
 Usage: measure.py PROGRAM DIRECTORY GIGABYTES. It needs that much disk in DIRECTORY, which it deletes at the end.
-journal/packet-archive.md has the results.
+docs/performance.md has the results.
 """
 
 import json

@@ -1,0 +1,68 @@
+# The packet archive
+
+An alert is of little use without its packets, and ingress had already written each of them twice. At 60 Gb/s, those two copies are 54 TB per hour, so the
+archive could afford neither a third write nor an index entry per packet. [The reference](../docs/packets.md#design) describes the result.
+
+## Where the packets stay
+
+| Option | Verdict |
+| --- | --- |
+| A stage that writes capture files | Another copy over the network and another write, of all bytes |
+| Keep the entries in the log | The log is sized for an outage, and refuses chunks when it is full. Every move would copy days of packets. |
+| **Rename each freed segment into a ring** | No payload is copied. The ring also keeps checkpoints and dead records, and a lost copy is not replaced. |
+
+A full ring renames its oldest file back, so the log still overwrites allocated blocks. Until then it appends to new files, [which is slower](log-storage.md) on a disk.
+
+## The index
+
+| Option | Verdict |
+| --- | --- |
+| One index per segment, built when the segment is freed | Live chunks need a second way to be found. A day has 140,000 segments on a node, and a stream is in most of them. |
+| The same, with a directory of streams in memory | 200 streams times 140,000 segments |
+| **Index at the commit, in a journal that is sorted into a file every 8 MiB** | One way for live and archived chunks. Memory has one run per stream and file. |
+
+The journal needs no sync per chunk: a start reports the entries of the log's remaining segments again, so a record must be durable only before its segment is freed.
+With four or fewer free segments, the log does not even wait for that.
+
+## Starting in the middle of a stream
+
+Chunks are cut at any byte, and a pcapng record cannot be read without its interface.
+
+| Option | Verdict |
+| --- | --- |
+| Start at the previous checkpoint | Scans up to hundreds of MB for one flow, and depends on the snapshot's format |
+| Let reassembly report each chunk's times and flows | They arrive after the entry is replicated, so they need a second entry per chunk |
+| **The primary walks the record headers, and labels the entry** | Every holder gets the label with the entry. It costs a pass over the headers. |
+
+The label has a Bloom filter of the chunk's endpoints, so an alert needs no offsets, and the flow need not have ended. The first version let a new primary search for the
+next record, and could misread a pcapng file after a failover. The label now stores where the unfinished record ends.
+
+The client first divided packets into flows with its own timeouts. That failed on a public MySQL capture whose times jump. It now runs the real reassembly stage with an observer.
+
+The design had the nodes filter. The client does, because a record can span chunks on different nodes, and an ingress node should not run a tenant's filter program.
+The price is that a query by host transfers every chunk of its time.
+
+## Only accepted chunks
+
+A holder can remove an entry without learning whether it committed: after a move, or when it returns from an outage. Dropping such a chunk loses the second copy, and keeping it may return
+bytes that were never accepted, since a tap can send other bytes with that sequence. It is therefore kept as uncommitted, and counts if any holder, the standby included, has the same entry as committed.
+
+The simulator found 4 of 5,000 schedules in which only the excluded node had known that. Each descriptor now has the stream's checksum before the chunk, so an accepted chunk confirms its predecessor,
+and the tombstone confirms the last. All four pass.
+
+## What reviews and tests found
+
+| Fault | Change |
+| --- | --- |
+| A failed rename left the log without that file | The log reuses it, and the archive loses that segment |
+| The 17th concurrent query of a tenant was refused | Requests wait, and the links take turns |
+| After two disks were lost in turn, and with the third node down, an empty answer claimed to be complete | A node that is down is a problem unless all other archives are older than the query's start |
+| A second `send` of a finished stream indexed its tombstone with one lane, which hid the lanes | A restored tombstone is not indexed |
+
+## Cost
+
+[Performance](../docs/performance.md#packets) has the figures. In a profile of ingress with a full archive, the archive's thread took 3% of the samples, and decoding packets for the filter about 3%.
+The walk of the record headers takes another 2 to 3%, or 0.05 core-s/GB, **also without an archive**, so that one can start in the middle of a stream.
+
+`experiments/packet_archive/main_job.sh` compares the main job with and without an archive and a query. Its only attempt gave no result: the VM's host withheld 7 to 13 cores, and every run timed out, those without an
+archive too. A ring that is still filling was not measured on a disk.
