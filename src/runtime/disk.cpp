@@ -276,7 +276,9 @@ class FileDisk final : public Disk {
 
   void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
              std::function<void(std::error_code)> handler) override {
-    write_.file = file;
+    if (std::exchange(write_.file, file) != file || write_.path.empty()) {
+      write_.path = get_path(file);
+    }
     write_.descriptor = &descriptors_[file];
     write_.offset = offset;
     write_.size = get_total_size(buffers);
@@ -331,6 +333,7 @@ class FileDisk final : public Disk {
  private:
   struct Write {
     FileId file = 0;
+    std::filesystem::path path;
     FileDescriptor* descriptor = nullptr;
     uint64_t offset = 0;
     size_t size = 0;
@@ -465,7 +468,7 @@ class FileDisk final : public Disk {
 
   void complete_direct_write(int result) {
     // The failure may be the ring's own, such as a kernel thread that cannot start, so the worker thread decides.
-    if (std::cmp_not_equal(result, write_.size) || verify_path(get_path(write_.file), write_.descriptor->get())) {
+    if (std::cmp_not_equal(result, write_.size) || verify_path(write_.path, write_.descriptor->get())) {
       start_blocking_write();
       return;
     }
@@ -482,7 +485,7 @@ class FileDisk final : public Disk {
   }
 
   void perform_write() {
-    const std::filesystem::path path = get_path(write_.file);
+    const std::filesystem::path& path = write_.path;
     FileDescriptor* descriptor = write_.descriptor;
     const bool is_unlinked =
         write_.offset == 0 && descriptor->is_valid() && access(path.c_str(), F_OK) != 0 && errno == ENOENT;

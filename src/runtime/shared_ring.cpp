@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <cstring>
 
+#if defined(__x86_64__)
+#include <emmintrin.h>
+#endif
+
 namespace eagerpipe {
 namespace {
 
@@ -31,6 +35,31 @@ size_t visit_parts(std::span<const View> buffers, uint64_t start_offset, size_t 
   return size;
 }
 
+/// Ordinary stores would first take each cache line from the reader's core, and then evict the writer's own state.
+void copy_past_cache(uint8_t* destination, ByteView source) {
+#if defined(__x86_64__)
+  constexpr size_t kLineBytes = 64;
+  constexpr size_t kMinStreamedBytes = 2048;
+  if (source.size() >= kMinStreamedBytes) {
+    size_t offset = -reinterpret_cast<uintptr_t>(destination) % kLineBytes;
+    std::memcpy(destination, source.data(), offset);
+    for (; offset + kLineBytes <= source.size(); offset += kLineBytes) {
+      const auto* input = reinterpret_cast<const __m128i*>(source.data() + offset);
+      auto* output = reinterpret_cast<__m128i*>(destination + offset);
+#pragma GCC unroll 4
+      for (size_t index = 0; index < kLineBytes / sizeof(__m128i); ++index) {
+        _mm_stream_si128(output + index, _mm_loadu_si128(input + index));
+      }
+    }
+    // Such stores are not ordered with the later one of the write position.
+    _mm_sfence();
+    destination += offset;
+    source = source.subspan(offset);
+  }
+#endif
+  std::memcpy(destination, source.data(), source.size());
+}
+
 }  // namespace
 
 size_t RingWriter::get_used_bytes() const {
@@ -45,7 +74,7 @@ size_t RingWriter::write(std::span<const ByteView> buffers, TimePoint now) {
   }
   const size_t size = visit_parts(buffers, position_ - origin_position_, kCapacityBytes - used_bytes,
                                   [&](size_t offset, ByteView part) {
-                                    std::memcpy(&ring_.bytes[offset], part.data(), part.size());
+                                    copy_past_cache(&ring_.bytes[offset], part);
                                     ring_.write_times[offset / kBlockBytes].store(now, std::memory_order_relaxed);
                                   });
   position_ += size;

@@ -22,7 +22,7 @@ struct SharedRing {
 
   alignas(64) std::atomic<uint64_t> write_position;
   /// The position of `bytes[0]`. It moves up whenever the ring is empty, so only the pages of the largest backlog are
-  /// ever touched, and they stay in cache.
+  /// ever touched.
   std::atomic<uint64_t> origin_position;
   /// Not 0 from a wake-up until the reader has found the ring empty.
   std::atomic<uint32_t> is_reader_awake;

@@ -18,7 +18,10 @@ namespace {
 
 /// Each page or part of a page takes 4 KiB of this, so it holds a full frame.
 constexpr int kPipeBytes = 512 << 10;
-constexpr size_t kCopyAreaBytes = 256U << 10;
+/// One huge page, whose single fault costs a tenth of those of its small pages.
+constexpr size_t kCopyAreaBytes = 2U << 20;
+/// Any mapping of this size contains an aligned area.
+constexpr size_t kMappingBytes = 2 * kCopyAreaBytes;
 
 std::span<iovec> remove_prefix(std::span<iovec> vectors, size_t size) {
   for (; !vectors.empty() && size >= vectors.front().iov_len; vectors = vectors.subspan(1)) {
@@ -38,7 +41,7 @@ SpliceWriter::SpliceWriter() {
 
 SpliceWriter::~SpliceWriter() {
   if (copy_area_ != nullptr) {
-    munmap(copy_area_, kCopyAreaBytes);
+    munmap(mapping_, kMappingBytes);
   }
 }
 
@@ -56,8 +59,11 @@ bool SpliceWriter::open_pipe() {
   const iovec probe{ends.data(), 1};
   if (fcntl(write_end_.get(), F_SETPIPE_SZ, kPipeBytes) >= 0 &&
       vmsplice(write_end_.get(), &probe, 1, SPLICE_F_NONBLOCK) == 1 && drain_pipe(null_device_, 1) == 1) {
-    void* area = mmap(nullptr, kCopyAreaBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    copy_area_ = area == MAP_FAILED ? nullptr : static_cast<uint8_t*>(area);
+    mapping_ = mmap(nullptr, kMappingBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (mapping_ != MAP_FAILED) {
+      copy_area_ = static_cast<uint8_t*>(mapping_) + -reinterpret_cast<uintptr_t>(mapping_) % kCopyAreaBytes;
+      madvise(copy_area_, kCopyAreaBytes, MADV_HUGEPAGE);
+    }
   }
   return copy_area_ != nullptr;
 }

@@ -37,6 +37,7 @@ class SpliceWriter {
   FileDescriptor write_end_;
   FileDescriptor null_device_;
   bool has_tried_pipe_ = false;
+  void* mapping_ = nullptr;
   /// Null unless the pipe is usable. Each byte is written once; then the area gets new pages, and sockets keep the old.
   uint8_t* copy_area_ = nullptr;
   size_t copied_bytes_ = 0;
