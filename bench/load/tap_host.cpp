@@ -22,6 +22,8 @@ constexpr double kBytesPerSecondPerThread = 6e8;
 constexpr double kChunksPerSecondPerThread = 80'000;
 /// Each site has its own transport, with timers and keepalives.
 constexpr double kSitesPerThread = 250;
+/// Encryption doubles the work of a thread.
+constexpr double kTlsLoadFactor = 2;
 constexpr double kPreallocatedBytesPerThread = 128U << 20;
 
 /// One thread serves this many streams that flush or reconnect at once, or their bytes, in about 2 ms.
@@ -175,9 +177,11 @@ TapHost::TapHost(const Workload& workload, const DeliveryCounters& deliveries, c
   // A forked process does not inherit the size of the descriptor table.
   raise_descriptor_limit();
   const std::vector<StreamPlan>& streams = workload.get_streams();
+  const double load_factor = access.authority_pem.empty() ? 1 : kTlsLoadFactor;
   const double sites_per_stream = static_cast<double>(workload.get_scenario().taps.site_count) / streams.size();
   const auto get_load = [&](uint32_t index) {
-    return estimate_load(workload.get_scenario(), streams[index]) + std::min(sites_per_stream, 1.0) / kSitesPerThread;
+    return load_factor * estimate_load(workload.get_scenario(), streams[index]) +
+           std::min(sites_per_stream, 1.0) / kSitesPerThread;
   };
   std::vector<uint32_t> indexes;
   double total_load = 1e-9;
