@@ -26,6 +26,7 @@ void CheckpointAssembler::add_part(const SnapshotOffer& offer, const Slice& payl
   }
   part.missing_bytes = offer.byte_count;
   part.is_requested = offer.hop_index == 0 && payload.empty();
+  part.is_deferrable = offer.is_deferrable;
   part.channel = std::move(channel);
   part.channel->set_handler(*this);
 }
@@ -59,6 +60,9 @@ bool CheckpointAssembler::write_parts(absl::FunctionRef<bool(uint64_t)> is_worth
       write_inline_parts(end_index);
     } else if (!std::exchange(end->is_requested, true)) {
       end->channel->reply(SnapshotRequest{});
+      if (!end->is_deferrable) {
+        end->channel->expedite_replies();
+      }
     } else {
       write_item(*end, *end->channel->peek());
     }

@@ -58,6 +58,7 @@ class CheckpointAssembler final : ReceiverHandler {
     std::unique_ptr<ChannelReceiver> channel;
     uint64_t missing_bytes = 0;
     bool is_requested = false;
+    bool is_deferrable = false;
   };
 
   void on_readable() override { handler_.on_snapshot_input(); }

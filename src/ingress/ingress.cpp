@@ -1,6 +1,7 @@
 #include "ingress/ingress.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <set>
 
@@ -115,12 +116,9 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
                       },
                   .map_publisher = context_.map_publisher.get()}),
       feedback_links_(context.transport, Service::kFeedback,
-                      {.on_channel =
-                           [this](std::unique_ptr<ChannelReceiver> channel, const PeerIdentity& /*peer*/) {
-                             const uint64_t id = next_id_++;
-                             feedback_acceptors_[id] =
-                                 std::make_unique<FeedbackAcceptor>(*this, id, std::move(channel));
-                           }}),
+                      {.on_channel = std::bind_front(&Ingress::accept_feedback, this)}),
+      snapshot_links_(context.transport, Service::kSnapshot,
+                      {.on_channel = std::bind_front(&Ingress::accept_feedback, this)}),
       streams_by_partition_(is_primary_.size()),
       retry_task_(context.loop, [this] { retry_opening_sessions(); }),
       map_subscription_(context.map, [this] { retry_task_.schedule(); }),
@@ -136,6 +134,11 @@ Ingress::~Ingress() {
   while (!sessions_.empty()) {
     sessions_.begin()->second->close();
   }
+}
+
+void Ingress::accept_feedback(std::unique_ptr<ChannelReceiver> channel, const PeerIdentity& /*peer*/) {
+  const uint64_t id = next_id_++;
+  feedback_acceptors_[id] = std::make_unique<FeedbackAcceptor>(*this, id, std::move(channel));
 }
 
 bool Ingress::admit_quarantine(TenantUsage& tenant) const {

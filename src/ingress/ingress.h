@@ -158,6 +158,7 @@ class Ingress final : public Role, LogHandler {
   IngressStream& add_stream(std::unique_ptr<IngressStream> stream);
   /// Leaves its pointer in streams_by_partition_.
   void destroy_stream(IngressStream& stream);
+  void accept_feedback(std::unique_ptr<ChannelReceiver> channel, const PeerIdentity& peer);
   void handle_suspect_call(const SuspectCallReport& report, ChannelReceiver& channel);
   void list_finished_streams(FinishedStreamsQuery query, ChannelReceiver& channel);
   void retry_opening_sessions();
@@ -214,6 +215,7 @@ class Ingress final : public Role, LogHandler {
   TombstoneTable tombstones_;
   AcceptedLinks tap_links_;
   AcceptedLinks feedback_links_;
+  AcceptedLinks snapshot_links_;
   LaneAcceptor lane_acceptor_{*this};
 
   WaitList<TapSession> opening_sessions_;

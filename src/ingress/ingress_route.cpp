@@ -19,6 +19,7 @@ constexpr uint64_t kLargeInputBytes = 1U << 20;
 /// replay budget. It shortens the replay and the backfill of a partition move.
 constexpr uint64_t kNegligibleStateRatio = 100;
 constexpr Duration kMaxNegligibleInterval = 1500ms;
+constexpr double kMaxDeferrableByteRate = 2e6;
 /// The replay budget may ask for no more. A stream whose state is that large is bounded by stage time instead.
 constexpr uint64_t kInputPerCheckpointByte = 10;
 /// A stage works for this many times the duration of a checkpoint before the next is due, within limits that hold
@@ -125,7 +126,7 @@ void IngressRoute::send_batched_barrier() {
 }
 
 void IngressRoute::send_barrier() {
-  is_barrier_due_ = false;
+  const bool is_periodic = std::exchange(is_barrier_due_, false);
   WaitListHook<BarrierBatchTag>::unlink();
   const StreamLog& log = stream_.get_log();
   const StoredChunk* previous = log.find_chunk(next_sequence_ - 1);
@@ -147,7 +148,10 @@ void IngressRoute::send_barrier() {
   if (!is_moving() && controller_.needs_new_route() && next_sequence_ >= stream_.get_result_count()) {
     controller_.begin_move();
   }
-  output_->send(Barrier{});
+  // A move of a fast stream should not find a slow checkpoint in progress.
+  const bool is_slow_stream = static_cast<double>(barrier_->interval.input_bytes) <
+                              kMaxDeferrableByteRate * to_seconds(barrier_->interval.duration);
+  output_->send(Barrier{.is_deferrable = is_periodic && is_slow_stream && !is_moving()});
 }
 
 void IngressRoute::end_section() {

@@ -1,4 +1,4 @@
-// Service::kRoute and Service::kFeedback.
+// Service::kRoute, Service::kFeedback and Service::kSnapshot.
 //
 // A route is a chain of channels from ingress through every stage to the sink, for one stream epoch. Each carries
 // RouteOpen and then sections and barriers. A section is a begin message, data bytes and SectionEnd, or a WholeChunk;
@@ -160,8 +160,13 @@ struct ChunkBegin {
 struct Barrier {
   static constexpr uint8_t kType = 4;
 
+  /// Nothing waits for this checkpoint, so its parts may wait for the batches of their links.
+  bool is_deferrable = false;
+
   template <class Archive>
-  void serialize(Archive& /*archive*/) {}
+  void serialize(Archive& archive) {
+    archive(is_deferrable);
+  }
 };
 
 struct SectionEnd {
@@ -326,22 +331,25 @@ struct AcceptMark {
   }
 };
 
-/// From a hop to the route's ingress shard, on a channel of its own on a Service::kFeedback link: its part of the
+/// From a hop to the route's ingress shard, on a channel of its own on a Service::kSnapshot link: its part of the
 /// checkpoint for the latest barrier. The part follows in the same message if it fits. Ingress closes the channel once
-/// it has the part, or has discarded the checkpoint. The sink offers an empty part on the feedback channel instead.
+/// it has the part, or has discarded the checkpoint. The sink uses its Service::kFeedback link, and offers an empty
+/// part on the feedback channel.
 struct SnapshotOffer {
   static constexpr uint8_t kType = 19;
-  static constexpr size_t kHeaderBytes = 29;
+  static constexpr size_t kHeaderBytes = 30;
 
   uint64_t stream_id = 0;
   StreamEpoch epoch;
   /// The stage's index, or the stage count for the sink.
   uint8_t hop_index = 0;
   uint64_t byte_count = 0;
+  /// As in the barrier.
+  bool is_deferrable = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(stream_id, epoch, hop_index, byte_count);
+    archive(stream_id, epoch, hop_index, byte_count, is_deferrable);
   }
 };
 

@@ -25,6 +25,9 @@ void SnapshotSender::start_transfer(Link& link) {
 }
 
 void SnapshotSender::on_writable() {
+  if (!offer_.is_deferrable) {
+    channel_->expedite_output();
+  }
   if (!is_offered_) {
     if (channel_->get_writable_bytes() == 0) {
       return;

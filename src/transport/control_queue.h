@@ -24,6 +24,13 @@ class ControlQueue {
     append_bytes(bodies_.back(), body);
   }
 
+  /// Makes the link's next flush immediate.
+  void expedite_flush() {
+    is_expedited_ = true;
+    flush_task_.schedule();
+  }
+  bool take_expedited() { return std::exchange(is_expedited_, false); }
+
   bool empty() const { return bodies_.empty(); }
   size_t get_frame_count() const { return bodies_.size(); }
   Bytes take_frame_body() { return bodies_.pop_front(); }
@@ -34,6 +41,7 @@ class ControlQueue {
 
   Task& flush_task_;
   RingQueue<Bytes> bodies_;
+  bool is_expedited_ = false;
 };
 
 }  // namespace eagerpipe::transport

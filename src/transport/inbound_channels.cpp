@@ -64,6 +64,12 @@ class InboundChannels::Channel final : public ChannelReceiver, private DeferredR
     }
   }
 
+  void expedite_replies() override {
+    if (owner_ != nullptr) {
+      owner_->control_.expedite_flush();
+    }
+  }
+
   void mark_admitted() override {
     if (owner_ != nullptr && std::exchange(is_pending_, false)) {
       owner_->pending_channels_.set_amount(owner_->pending_channels_.get_amount() - 1);

@@ -77,6 +77,8 @@ class ChannelSender {
     body.insert(body.end(), payload.data(), payload.data() + payload.size());
     send_message(type, body);
   }
+  /// The link's queued output does not wait for its batch.
+  virtual void expedite_output() {}
   /// Takes effect at the channel's next turn.
   virtual void set_share(TrafficShare share) = 0;
   /// Some item that has stream credit is not yet acknowledged, so a reply to it is not due. The link times out by
@@ -128,6 +130,8 @@ class ChannelReceiver {
   virtual size_t get_queued_bytes() const = 0;
   /// Sends a control message to this channel's sender.
   virtual void send_reply(MessageType type, ByteView body) = 0;
+  /// The link's queued replies do not wait for its batch.
+  virtual void expedite_replies() {}
 
   /// A client's channel counts towards its tenant's limit of pending channels until the role has admitted it.
   virtual void mark_admitted() {}
@@ -168,6 +172,8 @@ enum class Service : uint8_t {
   kProbe = 8,
   kLocator = 9,
   kArchive = 10,
+  /// Its small output waits for up to a tick, unless a channel expedites it.
+  kSnapshot = 11,
 };
 
 inline bool is_client_service(Service service) {

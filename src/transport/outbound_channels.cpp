@@ -160,6 +160,12 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     }
   }
 
+  void expedite_output() override {
+    if (owner_ != nullptr) {
+      owner_->control_.expedite_flush();
+    }
+  }
+
   void set_share(TrafficShare share) override { FairFlow::set_share(share); }
 
   bool is_in_transit() const override {

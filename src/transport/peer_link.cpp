@@ -107,7 +107,7 @@ PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service serv
   endpoint_ = endpoint;
   if (service == Service::kTap || service == Service::kConsumer || service == Service::kArchive) {
     timeouts_.make_adaptive(&context.access_network_delay);
-  } else if (service == Service::kFeedback) {
+  } else if (service == Service::kFeedback || service == Service::kSnapshot) {
     timeouts_.extend_handshake_timeout();
   }
   hello_.path_count = all_paths_.size();
@@ -381,6 +381,10 @@ Duration PeerLink::get_batch_interval() const {
   if (is_accepted() && hello_.service == Service::kTap) {
     return from_seconds(to_seconds(kTickInterval) * context_.batch_policy.get_pressure());
   }
+  // No result waits for a periodic checkpoint, which has several messages for each stage.
+  if (hello_.service == Service::kSnapshot && context_.settings.max_batch_interval > 0s) {
+    return kTickInterval;
+  }
   return context_.batch_policy.get_send_interval(get_group());
 }
 
@@ -408,7 +412,7 @@ void PeerLink::flush_or_delay() {
   prefetch();
   const Duration interval = get_batch_interval();
   sender_.set_batch_interval(interval);
-  if (interval > 0s && !has_urgent_output() && delay_flush(interval)) {
+  if (!control_.take_expedited() && interval > 0s && !has_urgent_output() && delay_flush(interval)) {
     return;
   }
   // A frame that the peer needed anyway has taken the batch along.

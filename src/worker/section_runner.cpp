@@ -80,6 +80,7 @@ void SectionRunner::pass_barrier(ChannelReceiver& input, TurnOutput& output) {
     throw FormatError("a barrier is inside a section, or precedes the restore section");
   }
   const ChannelItem& message = *reader_.peek(input);
+  barrier_ = decode<Barrier>(message.bytes.get_bytes());
   output.add_message(message);
   reader_.consume(input, message.bytes.size());
   call_stage(StageMethod::kWriteSnapshot, {}, input, output);

@@ -27,6 +27,7 @@ class SectionRunner {
   /// The share of the section that `run` would continue or begin.
   TrafficShare peek_share(ChannelReceiver& input) const;
 
+  const Barrier& get_latest_barrier() const { return barrier_; }
   /// Returns the snapshot for the latest barrier, once.
   std::optional<Bytes> take_snapshot() { return std::exchange(snapshot_, std::nullopt); }
 
@@ -63,6 +64,7 @@ class SectionRunner {
   SectionReader reader_;
   /// The type of the open section's begin message, or kDataType between sections.
   MessageType section_ = kDataType;
+  Barrier barrier_;
   bool has_begun_restore_ = false;
   bool precedes_capture_stage_;
   /// The chunks are the merged records of lanes, which have passed this stage.

@@ -102,7 +102,7 @@ class Worker final : public Role {
   std::optional<LinkCache> merge_links_;
   PrimaryLocator ingress_primaries_{context_.loop, context_.transport, context_.map, &ClusterMap::ingress_partitions,
                                     [this] { follow_sink_primaries(); }};
-  LinkCache ingress_links_{context_, Service::kFeedback, [this] { connect_task_.schedule(); }};
+  LinkCache ingress_links_{context_, Service::kSnapshot, [this] { connect_task_.schedule(); }};
   AcceptedLinks producer_links_;
   TurnScheduler scheduler_;
   WaitList<WorkerRoute> unconnected_routes_;

@@ -198,7 +198,10 @@ void WorkerRoute::update_state_bytes() {
 }
 
 void WorkerRoute::send_snapshot(Bytes snapshot) {
-  const SnapshotOffer offer{open_.stream_id, open_.epoch, static_cast<uint8_t>(worker_.get_stage_index())};
+  const SnapshotOffer offer{.stream_id = open_.stream_id,
+                            .epoch = open_.epoch,
+                            .hop_index = static_cast<uint8_t>(worker_.get_stage_index()),
+                            .is_deferrable = runner_->get_latest_barrier().is_deferrable};
   Bytes size_prefix = encode(uint64_t{snapshot.size()});
   worker_.count_snapshot(snapshot.size());
   snapshot_time_ = worker_.get_context().loop.get_time();

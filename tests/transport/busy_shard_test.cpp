@@ -32,7 +32,7 @@ class BusyShardTest : public testing::Test {
   }
 
   Simulation simulation{1};
-  TestNode receiver{simulation, "receiver", {.has_log = true}};
+  TestNode receiver{simulation, "receiver", {.has_log = true, .services = {Service::kRoute, Service::kSnapshot}}};
   TestNode sender{simulation, "sender"};
   TestLink& link = sender.connect(receiver);
   TestSender& stream = link.open(0);
@@ -51,6 +51,25 @@ TEST_F(BusyShardTest, BatchIntervalRisesWithTheSendersLoad) {
   EXPECT_THAT(count_arrivals_under_load(88us), testing::AllOf(testing::Gt(140), testing::Lt(200)));
   simulation.run_for(10ms);
   EXPECT_EQ(receiver.received_bytes, stream.requested_bytes);
+}
+
+TEST_F(BusyShardTest, SnapshotLinkSendsOncePerTickUnlessItIsExpedited) {
+  TestSender& snapshot = sender.connect(receiver, Service::kSnapshot).open(1);
+  const auto count_snapshot_arrivals = [&](bool is_expedited) {
+    int arrival_count = 0;
+    for (int step = 0; step < 200; ++step) {
+      const uint64_t previous_bytes = receiver.received_bytes;
+      snapshot.send(100);
+      if (is_expedited) {
+        snapshot.channel->expedite_output();
+      }
+      simulation.run_for(5ms);
+      arrival_count += receiver.received_bytes > previous_bytes ? 1 : 0;
+    }
+    return arrival_count;
+  };
+  EXPECT_THAT(count_snapshot_arrivals(false), testing::AllOf(testing::Gt(20), testing::Lt(35)));
+  EXPECT_EQ(count_snapshot_arrivals(true), 200);
 }
 
 TEST_F(BusyShardTest, BatchingDoesNotLimitALargeTransfer) {

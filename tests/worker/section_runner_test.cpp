@@ -154,7 +154,7 @@ TEST_P(SectionRunnerTest, RestoresItsPartOfTheCheckpointAndKeepsTheNextSnapshotO
   const std::string snapshot(200'000, 's');
   add_section(RestoreBegin{}, prefix_size(snapshot) + "later stages");
   add_section(ChunkBegin{}, "data");
-  add_item(Barrier::kType, {});
+  add_item(Barrier::kType, encode(Barrier{}));
   add_section(ChunkBegin{}, "more");
   EXPECT_EQ(run_all_turns(), "<2>later stages<5><3>data<5><4><3>more<5>");
   EXPECT_TRUE(to_text(runner->take_snapshot().value_or(Bytes())) == snapshot);
@@ -208,7 +208,7 @@ TEST_P(SectionRunnerTest, ResumesWholeSectionsAfterTheOutputWasFull) {
   add_section(RestoreBegin{});
   add_whole_section(WholeChunk{}, "ab");
   add_whole_section(WholeChunk{}, "");
-  add_item(Barrier::kType, {});
+  add_item(Barrier::kType, encode(Barrier{}));
   EXPECT_TRUE(run_all_turns() ==
               "<2><5><3>" + std::string(kTurnBytes + 1, 'a') + std::string(kTurnBytes + 1, 'b') + "<5><3><5><4>");
 }
@@ -225,7 +225,7 @@ TEST_P(SectionRunnerTest, FirstStageRefusesPayloadThatChangedAfterItsReceipt) {
 TEST_P(SectionRunnerTest, RefusesBarrierInsideAChunk) {
   add_section(RestoreBegin{});
   add_item(ChunkBegin::kType, encode(ChunkBegin{}));
-  add_item(Barrier::kType, {});
+  add_item(Barrier::kType, encode(Barrier{}));
   EXPECT_THROW(run_all_turns(), FormatError);
 }
 
