@@ -20,6 +20,7 @@ identifier by which other notes cite it.
 - [What the stages and the sink cost](stage-and-sink-cost.md)
 - [Readers that get no results](idle-readers.md)
 - [Handling a batch at a time](chunk-cost.md)
+- [What ingress spends, switch by switch](ingress-cost.md)
 - [The cost of a small chunk](event-batching.md)
 - [Profile-guided optimization](profile-guided-optimization.md)
 - [Finding where the slowest chunks wait](tail-tracing.md)
