@@ -45,6 +45,7 @@ class SimulatedArchiveFiles final : public ArchiveFiles {
   }
 
   void rename(const std::string& old_name, const std::string& new_name) override {
+    image_.has_lost_segment |= image_.are_syncs_failing && parse_log_file(old_name).has_value();
     begin_change(old_name);
     const int64_t time_s = get_status(old_name).time_s;
     Bytes bytes = std::move(get_bytes(old_name));

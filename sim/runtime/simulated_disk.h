@@ -31,6 +31,8 @@ class DiskImage {
 
   /// By their names for ArchiveFiles.
   std::map<std::string, ArchiveFile> archive_files;
+  /// The rename of a freed segment has failed, so the log has reused it and the archive lacks its chunks.
+  bool has_lost_segment = false;
   /// What ArchiveFiles reports.
   uint64_t free_bytes = UINT64_MAX;
   /// If set, it precedes each write, rename and removal of the archive.
