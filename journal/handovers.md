@@ -36,6 +36,8 @@ Single simulated runs, before the controller's own remedies were deleted. Cells 
   212 to 235 handovers in 65 s cut the throughput from 71 to 53 Mb/s. A partition with a file now stays, and the light ones still leave: 69 Mb/s against 68 without handovers,
   and a light stream's p99 of 1.1 s against 2.1 s, in one run each. Live streams that saturate every holder were not measured.
 - **A partition with late results should stay.** On a starved host, reassembly is starved too, so the slowest primaries never handed over. It only waits three times as long.
+- **A queue after a failure shows a slow survivor.** With ports 70% busy, the survivors passed their backlog around, and unaffected streams kept 62% of their throughput
+  in the worst of six seeds, against 97% without handovers. A shard now ignores its delays for 8 s after it has taken a partition over.
 - **A handover needs no controller.** Without one, the slow first holder reclaimed its partition after 5 s, and took 4.4 s to fetch the payloads. Without that reclaim,
   clients of 0.3.0 would stall. So no handover starts while no controller leads.
 

@@ -28,7 +28,10 @@ void Primary::start_term(PartitionId partition, uint32_t term, ShardId silent_sh
   EAGERPIPE_CHECK(copy.header.gap.is_empty() && !find_needed_absent_entry(copy) && term > get_term(partition));
   suspend_term(partition);
   Partition& state = partitions_[partition];
-  led_partitions_.insert(partition);
+  if (led_partitions_.insert(partition).second && term != assignment.epoch) {
+    inheritance_time_ = context_.loop.get_time();
+    takeover_time_ = handover ? takeover_time_ : inheritance_time_;
+  }
   state.term = term;
   state.is_suspended = state.is_acquisition_queued = false;
   state.durable_index.reset();

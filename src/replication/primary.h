@@ -198,6 +198,8 @@ class Primary final : private FollowerLinkHandler {
   void review_watched_entries();
   void hedge_entries(PartitionId partition, EntryIndex late_index);
   void decay_hedge_budget();
+  /// Whether the backlog of a partition that this shard has taken at `time` may explain its queues.
+  bool is_catching_up(std::optional<TimePoint> time) const;
   void review_delays(Duration write_delay);
   /// Runs one round for the partitions whose backup is on `backup_link`, or for all if that is null.
   void move_partitions(const FollowerLink* backup_link, absl::FunctionRef<bool(PartitionId)> try_move);
@@ -241,6 +243,9 @@ class Primary final : private FollowerLinkHandler {
   FadingDelay write_delay_;
   Duration shard_delay_{};
   Slowness slowness_;
+  /// When this shard last took a partition from another primary, and when it did so without a handover.
+  std::optional<TimePoint> inheritance_time_;
+  std::optional<TimePoint> takeover_time_;
   /// What an entry takes on this shard's typical link.
   Duration usual_commit_delay_{};
   const bool has_hedging_;

@@ -35,6 +35,10 @@ double Primary::Partition::estimate_byte_rate(TimePoint now) const {
   return byte_rate.get_rate(now) / -std::expm1(-age);
 }
 
+bool Primary::is_catching_up(std::optional<TimePoint> time) const {
+  return time && context_.loop.get_time() - *time < kCatchUpRounds * kTicksPerRound * kTickInterval;
+}
+
 void Primary::review_delays(Duration write_delay) {
   write_delay_.update(write_delay > 0s ? std::optional(write_delay) : std::nullopt);
   bool has_sample = write_delay_.get_current().has_value();
@@ -62,6 +66,9 @@ void Primary::review_delays(Duration write_delay) {
     return;
   }
   measure_usual_rates();
+  if (is_catching_up(inheritance_time_)) {
+    return;
+  }
   if (slowness_.get_duration() >= get_remedy_cost(0)) {
     move_partitions(nullptr, [this](PartitionId partition) { return try_leave_this_shard(partition); });
   }
@@ -147,11 +154,12 @@ void Primary::relieve_lag(PartitionId partition, PartitionLag lag, double stream
   const TimePoint now = context_.loop.get_time();
   const Partition& state = partitions_[partition];
   const double byte_rate = state.estimate_byte_rate(now);
-  const bool is_catching_up = state.usual_byte_rate > 0 && state.lagging_round_count < kCatchUpRounds &&
-                              byte_rate > kMinCatchUpRatio * state.usual_byte_rate;
+  const bool is_above_usual_rate = state.usual_byte_rate > 0 && state.lagging_round_count < kCatchUpRounds &&
+                                   byte_rate > kMinCatchUpRatio * state.usual_byte_rate;
   // A stream that shares its path with many others, or that fills the stages, would lag on any holder.
-  if (!moves_partitions_ || !state.may_move() || is_catching_up || state.lagging_round_count == 0 ||
-      stream_byte_rate < byte_rate / 2 || handler_->has_backlog(partition) || !move_backoffs_[partition].is_due(now)) {
+  if (!moves_partitions_ || !state.may_move() || is_above_usual_rate || is_catching_up(takeover_time_) ||
+      state.lagging_round_count == 0 || stream_byte_rate < byte_rate / 2 || handler_->has_backlog(partition) ||
+      !move_backoffs_[partition].is_due(now)) {
     return;
   }
   // A primary that lags with its second backup too is probably the cause itself.
