@@ -37,6 +37,32 @@ The stages' figures are from two builds of `stage_cost` that shared a core, on f
 | Prefetch the flows of a chunk's first 16, first 100 or all packets | 1 to 3% slower | No |
 | Inline the copy of each number that `ByteWriter` writes | None: 50 ns per header either way | No |
 
+### Together
+
+`kinsale` at 14 Gb/s for 16 s on a 32-vCPU Zen 3 VM, alternating with the same commit without these changes. Neither had the allocator's setting. The VM's speed varied, so
+cores are relative to the load generator's.
+
+| | Without | With |
+| --- | --- | --- |
+| Sink | 0.727, 0.723, 0.716 | 0.698, 0.677, 0.690 |
+| Later stages | 1.009, 1.001, 1.000 | 1.013, 0.981, 0.985 |
+| Reassembly | 1.993, 1.987, 1.983 | 2.011, 1.984, 1.984 |
+| p99 of small streams, ms | 71, 54, 51 | 41, 44, 44 |
+
+**The sink gains 5%, and the stages at most 1%.** With the changes, the three took 0.80, 1.16 and 2.32 core-s/GB on that VM. The wrong guess was that log entries and snapshots
+were a large part. What stands in the way is the kernel and the transport, which are half of a later stage and of the sink, and which only longer batches reduce.
+
+## Many streams
+
+Opening a route costs a later stage about 5 µs and the sink about 40, mostly for replicating the stream's entry. With 400,000 quiet streams on three ingress shards, one fails silently:
+
+| One run each | Longest stall | Busy replies |
+| --- | --- | --- |
+| Simulated, with synthetic stages | 0.7 s | None |
+| Real, on that VM | 17.5 s | 4.8% |
+
+Nothing was lost or wrong, and it no longer collapses, but the real stall exceeds P3's 10 s. Its cause was not traced. The load generator took 4.3 cores, twice as much as ingress.
+
 ## Not tried
 
 - **No accept mark for a small chunk:** ingress would forward it only once it is accepted. That removes a message per chunk, but adds the replication's 5 ms to every latency.
