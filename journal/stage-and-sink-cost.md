@@ -61,7 +61,9 @@ Opening a route costs a later stage about 5 µs and the sink about 40, mostly fo
 | Simulated, with synthetic stages | 0.7 s | None |
 | Real, on that VM | 17.5 s | 4.8% |
 
-Nothing was lost or wrong, and it no longer collapses, but the real stall exceeds P3's 10 s. Its cause was not traced. The load generator took 4.3 cores, twice as much as ingress.
+Nothing was lost or wrong, and it no longer collapses, but the real stall exceeds P3's 10 s. With 90,000 streams it is 2.3 and 2.6 s. From there to 400,000, the load generator's CPU time grows tenfold, and
+ingress's threefold. The suspect is `TapClient::follow_map`, which visits all of a client's streams for each map and each change that the locator finds: it took 20% of the generator around the
+smaller failover. That is not confirmed at the larger size.
 
 ## Not tried
 
