@@ -75,7 +75,7 @@ identifier by which other notes cite it.
 - [Routes, accept marks and checkpoints](routes.md)
 - [The path and the frequency of checkpoints](checkpoints.md)
 - [Recovery pacing](recovery.md)
-- [Admission and overload](admission.md)
+- [Admission and overload](admission.md), replaced by [admission by grants](grants.md)
 - [Node selection and stream moves](node-selection.md)
 - [Stage placement by capacity and delay](stage-load-control.md)
 - [Supervising stage calls](stage-call-supervision.md)

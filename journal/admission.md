@@ -1,5 +1,7 @@
 # Admission and overload
 
+This is the history of the rate limiter, which [grants](grants.md) have replaced.
+
 ## Problem
 
 When capacity is short, new streams must get busy replies and established ones must not, while failures and bursts must

@@ -20,7 +20,7 @@ inline constexpr std::string_view kOverloadReason = "the pipeline is overloaded"
 ///
 /// A shortage after ingress shows in late results, and activates the ResultWindow of each stream that has a backlog. A
 /// shortage of ingress itself shows in the log's queue or the shard's CPU time, and activates the window of the
-/// GrantQueue. Both advance as work completes, so neither needs an estimate of the capacity. See journal/admission.md.
+/// GrantQueue. Both advance as work completes, so neither needs an estimate of the capacity. See journal/grants.md.
 class Admission {
  public:
   using TenantUsages = std::map<std::string, std::shared_ptr<TenantUsage>>;
