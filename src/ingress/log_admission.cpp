@@ -141,7 +141,9 @@ std::string_view LogAdmission::check_chunk(IngressStream& stream, const ChunkInf
   reason = reason.empty() && limits_backlog_ ? check_total_backlog(stream, chunk.byte_count) : reason;
   reason = reason.empty() ? check_retained_bytes(stream, chunk.byte_count) : reason;
   // More space would not end the stall of a stream that has a backlog.
-  update_oldest_waiter(stream, reason == kLogFullReason && !stream.has_pending_chunk(), context_.loop.get_time());
+  if (!reason.empty()) {
+    update_oldest_waiter(stream, reason == kLogFullReason && !stream.has_pending_chunk(), context_.loop.get_time());
+  }
   return reason;
 }
 
@@ -264,9 +266,11 @@ std::string_view LogAdmission::check_route(const IngressStream& stream) const {
   return routes.is_suspended() && !may_resume ? kStateFullReason : "";
 }
 
-void LogAdmission::record_chunk(const IngressStream& stream, uint64_t byte_count) {
+void LogAdmission::record_chunk(IngressStream& stream, uint64_t byte_count) {
   const TimePoint now = context_.loop.get_time();
   admitted_rate_.add(static_cast<double>(byte_count), now);
+  update_oldest_waiter(stream, false, now);
+  reserve_user_.has_started |= reserve_user_.stream_id == stream.get_log().get_id();
   if (const RouteController& routes = stream.get_routes(); routes.is_suspended()) {
     // In an interval, all shards together resume the state that a full stage has had to free, or one stream each.
     const double fraction =
@@ -301,6 +305,10 @@ std::string_view LogAdmission::check_retained_bytes(IngressStream& stream, uint6
   if (stream.get_routes().is_waiting_for_sink() || usage.exceeds_percent(max_percent, chunk_bytes)) {
     return kLogFullReason;
   }
+  // The space above the capacity lets streams finish, so a first chunk must not add another that needs it.
+  if (log.get_appended_position().byte_count == 0 && usage.exceeds_percent(100)) {
+    return kLogFullReason;
+  }
   // The reserve is for stage state. A backlog drains without it, and would keep the tenant's other streams out (P3).
   if (!is_negligible(stream.get_backlog_bytes()) && compute_relative_wait(stream, context_.loop.get_time()) < 1) {
     return kLogFullReason;
@@ -308,7 +316,6 @@ std::string_view LogAdmission::check_retained_bytes(IngressStream& stream, uint6
   if (!try_claim_reserve(stream, chunk_bytes) || !try_claim_holders(stream, chunk_bytes, usage)) {
     return kLogFullReason;
   }
-  reserve_user_.has_started = true;
   return {};
 }
 

@@ -31,7 +31,8 @@ class LogAdmission {
 
   /// The space that a chunk of `stream` takes after check_chunk has admitted it.
   SpaceClass get_space_class(const IngressStream& stream, uint64_t chunk_bytes) const;
-  void record_chunk(const IngressStream& stream, uint64_t byte_count);
+  /// Uses up the stream's turn. check_chunk must not, because it runs for the request and again for the header.
+  void record_chunk(IngressStream& stream, uint64_t byte_count);
   /// The stream has finished or is small again, so another may use the state reserve.
   void release_reserve(uint64_t stream_id);
 
