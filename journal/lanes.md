@@ -79,3 +79,9 @@ again and again. A snapshot copies the whole table in one call, and the log must
 - The first comparison with one lane differed in one HTTP status: `decode` measures from the stream's first flow. The splitter now tells every lane that time.
 - Merged chunks used the log's space for data. With lanes' state above the capacity, the last round could not be written, although it frees that state.
 - The backlogs of lanes that are ahead count as blocked after 10 s, which would refuse the one lane that they wait for. A lane without a pending chunk now needs only space.
+
+## A pipeline change within a round
+
+The merge took every new pipeline version for another result, and merged a half-merged round of that lane again. A history check on real processes found
+repeated events in three streams after a `pipeline apply` that changed only a label rule. A result's variant now depends on the lane's own stages and settings. If those
+change, records that are only in memory are withdrawn, and all lanes replay the round. Pauses did not reproduce this in the simulator; slow ports did, in 4 of 18 variations, and in none afterwards.

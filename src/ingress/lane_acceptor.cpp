@@ -80,6 +80,9 @@ class LaneAcceptor::PendingRoute final : ReceiverHandler {
       stream->abort();
       return "the merged stream has all its rounds, and waits for the last to commit";
     }
+    if (context.map.get().pipelines.back().version < open_->pipeline_version) {
+      return "the merged stream's primary lacks the lane's pipeline version";
+    }
     if (!acceptor_.feedback_links_) {
       acceptor_.feedback_links_.emplace(context, Service::kFeedback, [] {});
     }

@@ -4,12 +4,12 @@
 
 namespace eagerpipe {
 
-LaneInput::LaneInput(const RouteOpen& open, std::unique_ptr<ChannelReceiver> input, Link& feedback_link,
-                     const RouteAttached& attached, std::function<void()> on_changed)
+LaneInput::LaneInput(const RouteOpen& open, uint32_t stage_checksum, std::unique_ptr<ChannelReceiver> input,
+                     Link& feedback_link, const RouteAttached& attached, std::function<void()> on_changed)
     : stream_id_(open.stream_id),
       route_epoch_(open.epoch),
       lane_epoch_(open.lanes.epoch),
-      pipeline_version_(open.pipeline_version),
+      stage_checksum_(stage_checksum),
       stage_count_(static_cast<uint8_t>(open.hops.size())),
       on_changed_(std::move(on_changed)),
       input_(std::move(input)),
@@ -70,7 +70,7 @@ bool LaneInput::handle_message(const ChannelItem& item) {
 
 uint64_t LaneInput::get_variant() const {
   const uint64_t kind = is_bypassed() ? 2 : chunk_.chunk.is_quarantined ? 1 : 0;
-  return uint64_t{kAnalysisRevision} << 40 | uint64_t{pipeline_version_} << 8 | kind;
+  return uint64_t{kAnalysisRevision} << 40 | uint64_t{stage_checksum_} << 8 | kind;
 }
 
 ByteView LaneInput::peek_bytes() {

@@ -13,7 +13,8 @@ namespace eagerpipe {
 class LaneInput final : ReceiverHandler, SenderHandler {
  public:
   /// Opens the feedback channel on `feedback_link`, and sends `attached`. `on_changed` must not destroy this object.
-  LaneInput(const RouteOpen& open, std::unique_ptr<ChannelReceiver> input, Link& feedback_link,
+  /// Routes with an equal `stage_checksum` have the same stages and settings.
+  LaneInput(const RouteOpen& open, uint32_t stage_checksum, std::unique_ptr<ChannelReceiver> input, Link& feedback_link,
             const RouteAttached& attached, std::function<void()> on_changed);
 
   const StreamEpoch& get_route_epoch() const { return route_epoch_; }
@@ -59,7 +60,7 @@ class LaneInput final : ReceiverHandler, SenderHandler {
   uint64_t stream_id_;
   StreamEpoch route_epoch_;
   StreamEpoch lane_epoch_;
-  uint32_t pipeline_version_;
+  uint32_t stage_checksum_;
   uint8_t stage_count_;
   std::function<void()> on_changed_;
   std::unique_ptr<ChannelReceiver> input_;

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "ingress/ingress.h"
+#include "pipeline/capture_stage.h"
 
 namespace eagerpipe {
 namespace {
@@ -17,6 +18,17 @@ constexpr Duration kLogRetryInterval = 1ms;
 /// The merged chunks without a result may take this part of the log's capacity. They pass no other admission, because
 /// their lanes have, and they free the lanes' chunks (I14).
 constexpr uint64_t kBacklogDivisor = 16;
+
+/// Pipeline versions that differ only after the merge give a lane the same results.
+uint32_t compute_stage_checksum(const ClusterMap& map, uint32_t pipeline_version) {
+  const PipelineSpec* const pipeline = map.find_pipeline(pipeline_version);
+  if (pipeline == nullptr) {
+    return pipeline_version;
+  }
+  std::vector<StageSpec> stages = pipeline->stages;
+  stages.resize(count_lane_stages(*pipeline));
+  return compute_crc32c(encode(stages));
+}
 
 }  // namespace
 
@@ -105,7 +117,9 @@ void LaneMerge::attach_lane(const RouteOpen& open, std::unique_ptr<ChannelReceiv
         .sink = stream_.get_context().id,
         .committed_count = committed_count,
         .has_partial_result = log_.get_tap_position(log_.get_accepted_position()).next_sequence > committed_count};
-    input = std::make_unique<LaneInput>(open, std::move(channel), feedback_link, attached, [this] { schedule_work(); });
+    input = std::make_unique<LaneInput>(open,
+                                        compute_stage_checksum(stream_.get_context().map.get(), open.pipeline_version),
+                                        std::move(channel), feedback_link, attached, [this] { schedule_work(); });
     schedule_work();
   }
 }
@@ -191,9 +205,25 @@ bool LaneMerge::read_lane(size_t lane_index) {
       !input->skip_to(sequence, input->get_offset(sequence))) {
     return false;
   }
-  // What is merged cannot be withdrawn, so a result of another variant follows it whole.
   if (std::exchange(progress_->position.variants[lane_index], input->get_variant()) != input->get_variant()) {
+    const uint64_t logged_bytes = find_round().value().offsets[lane_index];
+    if (merger.get_offsets()[lane_index] != logged_bytes) {
+      // The records that are only in memory are withdrawn. The other lanes have passed theirs, and so must replay.
+      progress_.reset();
+      for (std::unique_ptr<LaneInput>& other : inputs_) {
+        if (other.get() != input) {
+          other.reset();
+        }
+      }
+      schedule_work();
+      return false;
+    }
+    // What is in the log cannot be withdrawn, so a result of another variant follows it whole.
     merger.restart_input(lane_index);
+    if (logged_bytes > 0) {
+      merger.add_error(
+          fmt::format("other code has replayed chunk {} of lane {}, so its events can repeat", sequence, lane_index));
+    }
     if (input->is_bypassed()) {
       merger.add_error(fmt::format("chunk {} of lane {} made a stage fail, and has bypassed it", sequence, lane_index));
     }

@@ -1,5 +1,6 @@
 // A stream in lanes on a simulated cluster with the built-in stages. Its results must equal those of LanePipeline.
 #include <random>
+#include <regex>
 #include <sstream>
 
 #include <gmock/gmock.h>
@@ -210,6 +211,37 @@ TEST_F(LaneClusterTest, ResultsEqualThoseOfOneProcess) {
   EXPECT_EQ(tap_->accepted_count, chunks_.size());
   EXPECT_FALSE(tap_->refusal);
 }
+
+class LanePipelineChangeTest : public LaneClusterTest, public ::testing::WithParamInterface<TrafficShape> {};
+
+// Slow ports stretch the lanes' results, so that routes change their version within a round.
+TEST_P(LanePipelineChangeTest, RepeatsNoRecord) {
+  const bool is_flood = GetParam() == TrafficShape::kOnePacketFlows;
+  schedule_.shard_log_limit_bytes *= 16;
+  start_lane_cluster();
+  set_input(is_flood ? 2'000'000 : 12'000'000, is_flood ? 250'000 : 300'000, GetParam(), 1e5);
+  start_tap(6000ms / chunks_.size());
+  simulation_.get_fabric().set_port("decode-0", 0, {.rate_mbit_s = is_flood ? 2 : 0.5});
+  for (int change = 0; change < 20; ++change) {
+    nlohmann::json stages;
+    for (const StageSpec& stage : get_map().pipelines.back().stages) {
+      // No input reaches these limits, so every version has the same results.
+      const nlohmann::json settings =
+          stages.empty() ? nlohmann::json{{"max_unanswered_flows_per_s", 100'000 + change}} : nlohmann::json::object();
+      stages.push_back({{"role", stage.role}, {"type", stage.type}, {"settings_json", settings.dump()}});
+    }
+    cluster_->send_request("apply_pipeline", {{"stages", stages}});
+    simulation_.run_for(300ms);
+  }
+  ASSERT_TRUE(wait_until([&] { return reader_->has_ended; }, 30s));
+  EXPECT_GT(get_map().pipelines.back().version, 10U);
+  reader_->lines =
+      std::regex_replace(reader_->lines, std::regex(R"("pipeline_version":\d+)"), R"("pipeline_version":1)");
+  expect_results();
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, LanePipelineChangeTest,
+                         ::testing::Values(TrafficShape::kMixed, TrafficShape::kOnePacketFlows));
 
 TEST_F(LaneClusterTest, NewTapReplacesTheRoundsThatAreNotAccepted) {
   start_lane_cluster();
