@@ -16,6 +16,22 @@ polling every 100 ms would have been 600,000 messages per second from 30,000 tap
 In the simulator, with etcd stopped, one stream stalls for under 0.5 s after a crash of its ingress or sink primary, and for under 1.5 s after a silent
 failure. `faults/crash_node` stalled 2.2 s before, and 1.4 s after.
 
+On real processes, `bench/measure-failover-stalls` failed one node of each role in turn, under a tenth of `kinsale`'s streams at 0.6 Gb/s. That kept three cores of a
+busy machine 80% occupied, with four ingress and sink nodes. Cells are the longest stall in seconds, as the range of one to three runs.
+
+| Role | Killed | Killed, no etcd | Silent | Silent, no etcd |
+| --- | --- | --- | --- | --- |
+| Ingress | 1.3 to 2.1 | 0.6 | 2.2 | 0.9 to 1.1 |
+| Each stage | 0.1 to 0.2 | 0.1 to 0.2 | 1.1 to 1.4 | 1.1 to 1.5 |
+| Sink | 0.7 | 0.3 | 1.4 | 0.6 to 0.7, and once 25 |
+
+The goals are 1 s and 2 s. Three things remain:
+
+- Ingress and sink fail over more slowly with a controller than without one. The cause is not known.
+- In that one run, 15 chunks had no result when it ended. It has not recurred.
+- Without a controller, a reader took 3.4 s to find a successor if another sink had paused for 2.5 s shortly before. The suspicion delay is a quarter of the link's
+  timeout, which a client's links learn together, so that pause probably raised it.
+
 ## Wrong guesses
 
 - **A holder may answer for every watched partition.** Sixteen readers of 4,096 partitions on one link of 256 kb/s then delayed their own start. It now names
