@@ -304,7 +304,8 @@ Promise Election::describe_copy(PartitionId partition) const {
           .last_index = header.last_index,
           .committed_index = header.committed_index,
           .gap = header.gap,
-          .branch_id = header.branches.empty() ? 0 : header.branches.back().id};
+          .branch_id = header.branches.empty() ? 0 : header.branches.back().id,
+          .is_slow = primary_.get_shard_delay() > kVoterTimeoutTicks * kTickInterval};
 }
 
 void Election::run_tick() {

@@ -188,10 +188,21 @@ void Election::count_votes(PartitionId partition, Candidacy& candidacy) {
   const bool is_useful =
       (is_first_holder(partition) && !candidacy.is_handover) ||
       std::ranges::any_of(candidacy.voters, [](const Voter& voter) { return voter.is_holder && voter.promise; });
-  if (is_useful && is_quorum(candidacy, &Voter::is_witness)) {
-    promise_term(partition, candidacy.term, context_.id);
-    adopt_latest_copy(partition, candidacy);
+  if (!is_useful || !is_quorum(candidacy, &Voter::is_witness)) {
+    return;
   }
+  // A slow voter may have the latest copy, and the merge would wait for it. So it counts as silent if the others
+  // answer.
+  const auto is_fast_witness = [](const Voter& voter) { return voter.is_witness() && !voter.promise->is_slow; };
+  if (is_quorum(candidacy, is_fast_witness)) {
+    for (Voter& voter : candidacy.voters) {
+      voter.promise = is_fast_witness(voter) ? voter.promise : std::nullopt;
+    }
+  } else if (candidacy.idle_tick_count < kVoterTimeoutTicks) {
+    return;
+  }
+  promise_term(partition, candidacy.term, context_.id);
+  adopt_latest_copy(partition, candidacy);
 }
 
 void Election::adopt_latest_copy(PartitionId partition, Candidacy& candidacy) {

@@ -50,10 +50,12 @@ struct Promise {
   EntryIndex committed_index = 0;
   IndexGap gap;
   uint32_t branch_id = 0;
+  /// The voter would take long to supply its entries, as when its disk has stalled.
+  bool is_slow = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, term, rival_term, copy_term, last_index, committed_index, gap, branch_id);
+    archive(partition, term, rival_term, copy_term, last_index, committed_index, gap, branch_id, is_slow);
   }
 };
 

@@ -184,6 +184,22 @@ TEST_F(ElectionTest, DeposedPrimaryCommitsAndProvesNothingAndThenReclaimsThePart
   EXPECT_EQ(get_counter(kPrimary, "entry_count"), 2U);
 }
 
+TEST_F(ElectionTest, CandidateAwaitsNoEntryFromAVoterWhoseDiskHasStalled) {
+  ASSERT_TRUE(commit_entries(kPrimary, 2));
+  cluster_.get_process(kPrimary).disk.set_faults({12s});
+  set_partitioned(kPrimary, kStandby);
+  cluster_.get_process(kBackup).process.pause();
+  EXPECT_FALSE(commit_entries(kPrimary, 30, 1200ms));
+  // The former primary answers first.
+  cluster_.get_process(kStandby).process.pause();
+  cluster_.change_holders(0, {cluster_.make_holder(kBackup), cluster_.make_holder(kPrimary)});
+  cluster_.publish_map();
+  cluster_.get_process(kBackup).process.resume();
+  simulation_.run_for(50ms);
+  cluster_.get_process(kStandby).process.resume();
+  EXPECT_TRUE(wait_until_leading(kBackup, 2s));
+}
+
 TEST_F(ElectionTest, LaterTermWinsOverALongerLog) {
   set_isolated(kPrimary);
   EXPECT_FALSE(commit_entries(kPrimary, 3, 1ms, {0, 100}));
