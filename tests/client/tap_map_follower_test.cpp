@@ -95,7 +95,7 @@ TEST_F(TapMapFollowerTest, GetsSkippedChangesWithTheFirstThatConcernsIt) {
 }
 
 TEST_F(TapMapFollowerTest, NeverFallsBehindTheChangeLog) {
-  for (PartitionId partition = 100; partition < 100 + 2 * MapChangeLog::kMaxVersionCount; ++partition) {
+  for (size_t partition = 100; partition < 100 + 2 * MapChangeLog::kMaxVersionCount; ++partition) {
     move_partition(partition);
     ASSERT_LT(node_map.get().version - tap_map.get().version, MapPublisher::kMaxSkippedVersionCount);
   }
