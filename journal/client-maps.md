@@ -41,3 +41,9 @@ throughput in 5 of 18 simulated seeds, against 1 of 18 with the map link. With a
 
 Question: do `kinsale`'s 30,000 streams keep their latency when each has its own TLS connection, and do all flow within 30 s when they connect at once? One machine cannot tell, because
 10,000 handshakes saturate its load generator. The layout is `scale/rated_20` with six nodes for each later role, and eight tap machines.
+
+With 40 sites and TLS, that layout had a p99 of 190 ms at 5 Gb/s. With 30,000 it measured nothing: each tap machine ran its 3,750 sites on one thread, which was saturated. The load generator now starts a thread per 250 sites.
+
+The second attempt used the machines of `rated_200`, with `kinsale`'s 10 Gb/s, and opened all 30,000 TLS connections at once. Every stream flowed within 4 s, and the p99 fell from 3.4 s in the first second to 184 ms in the fifth.
+From second 25 on, small streams had a p50 of 30 ms and a p99 of 283 ms. **That run is invalid,** because the generator's p99 delay was 301 ms, and it has no counterpart with 40 sites. So the first question is open.
+The sites of one thread share their map client, which separate taps would not.

@@ -29,17 +29,17 @@ The product is `a98b4a5f`. Each row is one run, in this order, on one set of mac
 
 | Shards per node; TCP | Gb/s | Took, s | Small p50; p99, ms (healthy) | Elephant p50; p90, ms (healthy) | Stream moves | Map versions per s |
 | --- | --- | --- | --- | --- | --- | --- |
-| 2; CUBIC | 44.8 | 95 | 548; 6,389 (544; 6,343) | 23,010; 30,244 (23,028; 31,811) | 45,229 | 10 |
-| 2; BBR | 60.1 | 75 | 70; 727 (68; 611) | 4,300; 11,082 (3,796; 10,531) | 40,266 | 10 |
+| 2; CUBIC | 44.8 | 87 | 548; 6,389 (544; 6,343) | 23,010; 30,244 (23,028; 31,811) | 45,229 | 10 |
+| 2; BBR | 60.1 | 66 | 70; 727 (68; 611) | 4,300; 11,082 (3,796; 10,531) | 40,266 | 10 |
 | The bare program; BBR | 59.2 | | (8.5; 41) | (45; 74) | | |
 | The bare program; CUBIC | 59.2 | | (8.1; 41) | (48; 67) | | |
-| 2; CUBIC | 46.5 | 88 | 458; 5,926 (445; 5,915) | 21,088; 27,619 (21,387; 27,395) | 53,954 | 8 |
-| 2; CUBIC; `static_hash` | 51.2 | 95 | 65; 7,223 (63; 7,195) | 16,011; 30,283 (14,738; 28,541) | 0 | 9 |
-| 1; CUBIC | 60.0 | 69 | 50; 348 (48; 332) | 121; 3,636 (106; 1,631) | 35,000 | 12 |
-| **1; BBR** | 60.5 | 54 | 44; 291 (44; 286) | 110; 2,918 (108; 2,276) | 27,221 | 13 |
-| 1; BBR; one port | 58.5 | 110 | 49; 1,635 (48; 1,402) | 672; 10,011 (535; 8,012) | 38,049 | 14 |
+| 2; CUBIC | 46.5 | 77 | 458; 5,926 (445; 5,915) | 21,088; 27,619 (21,387; 27,395) | 53,954 | 8 |
+| 2; CUBIC; `static_hash` | 51.2 | 86 | 65; 7,223 (63; 7,195) | 16,011; 30,283 (14,738; 28,541) | 0 | 9 |
+| 1; CUBIC | 60.0 | 61 | 50; 348 (48; 332) | 121; 3,636 (106; 1,631) | 35,000 | 12 |
+| **1; BBR** | 60.5 | 45 | 44; 291 (44; 286) | 110; 2,918 (108; 2,276) | 27,221 | 13 |
+| 1; BBR; one port | 58.5 | 103 | 49; 1,635 (48; 1,402) | 672; 10,011 (535; 8,012) | 38,049 | 14 |
 
-"Took" ends when the runner has seen the last result and has collected the nodes' records, which adds about 8 s.
+"Took" ends with the last result.
 
 | Where the time went | 2 shards; CUBIC | 1 shard; BBR |
 | --- | --- | --- |
@@ -62,3 +62,49 @@ The product is `a98b4a5f`. Each row is one run, in this order, on one set of mac
 - **One shard per node is better,** because it halves the links, and no shard is more than a third busy. The `rated_*` scenarios now have one.
 - **Wrong guess: the first run on new machines is slow because their memory is cold.** Its repetition was as slow.
 - **Wrong guess: one port saves packets.** Elephants then have one connection per hop, and fall behind.
+
+## With handovers, grants and restrained moves
+
+The product is `bfdf53c4`, on another set of machines. It also has hedging, a window of three decode shards per reassembly shard, and credit that follows the round trip; their gains were not measured apart.
+Rows are in the order of the runs. The bare program ran after the second and the fourth, once with each congestion control. No result was lost, repeated, reordered or wrong.
+
+| TCP | Gb/s | Took, s | Healthy sites | Small p50; p99, ms (healthy) | Elephant p50; p90; p99, ms (healthy) | Refused | Moves of streams; of partitions; handovers | Map versions per s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| CUBIC | 60.0 | 45 | 35 | 29; 123 (28; 114) | 63; 267; 10,492 (62; 176; 3,467) | 0 | 4,490; 2,129; 11 | 0.7 |
+| BBR | 59.8 | 47 | 31 | 33; 177 (32; 172) | 77; 3,834; 10,360 (72; 2,294; 10,554) | 0 | 6,686; 2,256; 54 | 1.45 |
+| BBR | 60.0 | 48 | 31 | 36; 159 (35; 156) | 81; 3,240; 16,201 (76; 5,072; 17,526) | 0 | 5,338; 2,487; 18 | 0.9 |
+| CUBIC | 59.4 | 55 | 32 | 34; 171 (32; 153) | 74; 6,184; 18,287 (67; 1,067; 6,580) | 0.008% | 9,505; 3,551; 29 | 1.2 |
+| CUBIC | 59.2 | 87 | 32 | 34; 224 (33; 217) | 78; 10,807; 33,729 (72; 8,501; 37,478) | 0.076% | 11,722; 5,248; 56 | 1.6 |
+| CUBIC, TLS | 60.0 | 54 | 33 | 46; 233 (45; 228) | 91; 7,392; 20,122 (82; 1,976; 13,820) | 0.067% | 8,278; 3,168; 75 | 2.9 |
+| The bare program; CUBIC | 59.7 | | 30 | 8.5; 58 (7.7; 34) | 35; 74; over 2,000 (32; 53; 379) | | | |
+| The bare program; BBR | 59.7 | | 30 | 8.5; 64 (7.7; 35) | 37; 91; over 2,000 (34; 58; 1,017) | | | |
+
+**CUBIC stays the default.** BBR's two runs lie within the range of CUBIC's three, and the bare program is no better with it. BBR's clear gain came only with saturated decode machines.
+
+| Where the time went, with the defaults | The best run | The worst run |
+| --- | --- | --- |
+| **It took**; the limit is 41 s | **45 s** | **87 s**; 44 chunks missed the drain timeout |
+| Tap machines finished: half; 90%; last | 40; 40; 45 s | 40; 46; 86 s |
+| Ingress and reassembly | 46; 46; 47 s | 69; 76; 86 s |
+| Decode; sink | 46; 47; 47 s, and 46; 46; 46 s | 69; 81; 84 s, and 47; 64; 65 s |
+| Ingress machines: computing; in the kernel; tunnel; withheld; idle | 6; 5; 28; 9; 53% | 6; 5; 27; 10; 51% |
+| Decode machines | 9; 5; 44; 4; 38% | 9; 5; 43; 8; 35% |
+| Sink machines | 7; 7; 42; 9; 36% | 8; 7; 42; 7; 36% |
+| Packets per second of an ingress; a decode; a sink machine | 12,000; 17,000; 16,000 | 13,000; 17,000; 15,000 |
+| A typical small chunk waits, ms | 10 at and from its tap, 5 and 6 for the two backups, 5 for delivery, and under 2 per other hop | 11, 6 and 7, 6, and 2 |
+| The slowest 1% of small chunks, ms | 148 for admission and the log, 99 for the backup, 78 at and from their taps | 358 at and from their taps, 105 for a route, 77 for the backup |
+| The slowest 1% of elephant chunks | 11 s at their taps | 41 s at their taps |
+| Why the last were last | A slower machine: the two worst elephants' taps lost 1.0 and 1.7 cores | A slower machine: three of the four holders that one elephant tried lost 0.7 to 2.1 cores |
+
+The traffic of moves keeps most nodes above 20 Mb/s until the runner stops them, so only the taps' row shows the tail.
+
+What stands in the way:
+
+- **An elephant leaves a starved primary too late.** On primaries that lost 0.9 to 1.4 cores, elephants ran at 180 to 400 Mb/s for 9 to 17 s of their input. They then catch up at only 500 to 900 Mb/s against 450.
+- **The next holder is not chosen by its speed.** One elephant returned twice to a machine that lost 1.8 cores, and got a further one that lost 2.1.
+- **A starved tap makes its elephant rotate in vain,** and a change of primary often adds 1 to 2 s to its lag.
+- **Moves do not end.** 4,500 to 11,700 streams and 2,100 to 5,200 partitions move from second 20 on. No run of this build measured their absence.
+- **The warm-up is worse than these figures.** The p99 of a single second reached 1.6 s in the best run.
+
+**The failure.** At 25 s, the leader and the first node of every role were paused for good, with their sockets left open; the machines' kernels kept running. Unaffected streams kept 95% of their throughput: small
+streams 99%, and elephants 79%. No small chunk that was due after the failure took over 2.9 s, so the longest stall of 6.7 s came before it. Elephants stalled for at most 3.1 s. Full replication took 23 s, against the scenario's 10.

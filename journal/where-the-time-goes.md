@@ -1,5 +1,7 @@
 # Where the time goes
 
+This entry is about one machine. [The full size](full-size.md) has its own.
+
 ## 0.4.0 against 0.3.0
 
 Busy cores by role for `kinsale` at 14 Gb/s, as the median of three alternating runs of 12 s on one 32-vCPU VM. [The manual](../docs/performance.md#the-main-job) has the method and the ranges.
