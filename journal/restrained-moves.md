@@ -47,7 +47,28 @@ was 6 to 9 points above the mean, and with the new balancer 3 to 4.
 
 - **The probe before a node returns.** A trial with real partitions would be harmless for a failing disk or an unreachable node, whose backfill just fails. But a slow
   path between ingress and sink shows only under streams, which would stall again at each trial.
-- **Weights.** Two holders hand nothing over. And a sink primary with 80 ms writes and one bulk partition hands over only after 8 s, against 3 s with a weight.
+- **Weights.** Two holders hand nothing over. And a sink primary with 80 ms writes and one bulk partition hands over only after 8 s, and a weight falls after 3 s.
+
+## Results
+
+Single simulated runs, with the p99 of small streams and of elephants in ms. "Before" is the earlier controller and stage rules, without handovers and grants.
+The two noisy clusters were drawn after the rules were chosen. Their comparison is `static_hash`, which keeps the handovers and the weights of holders.
+
+| Scenario | These rules | Comparison |
+| --- | --- | --- |
+| Slow CPUs (8 times) and disks for 1 to 5 s | 753; 744 | 1,912; 3,032 |
+| Pauses, slow CPUs and disks, and limited pairs | 628; 2,315 | 647; 2,614 |
+| Stage nodes pause for 10 to 500 ms | 426; 544, with 6 moves | Before: 458; 509, with 175 |
+| Slow holders and stage CPUs for 150 s | 202; 749, with 1,379 partition moves | Before: 209; 612, with 1,445 |
+| `stragglers` | 78; 93. **It fails:** 0.16% of the chunks are refused (limit 0.1), and 80 streams move late (50) | Before: 70; 97, and it passed with 50 late moves |
+| A light stream becomes 70% of an ingress node's ports every 2 s | **1,098 for that stream** (limit 400), with 5,700 stream moves | Before: 590, with 16,800 |
+| One of three ingress nodes with 8 Mb/s ports pauses; mean share that spared streams keep, 18 seeds | **45%** | With handovers and grants, and the earlier controller: 53% |
+
+On 200 machines at 60 Gb/s, the map had 0.7 to 1.4 versions a second instead of 10 to 13.
+
+The sudden elephant's cause is the ingress ports: a primary sends each byte twice, so the node is at 103 to 130% until its light partitions have left. Those make
+the other nodes fuller for the next elephant, and the node that it leaves is refilled too slowly. An unlimited budget was no better. Shedding only what
+the ports need was not tried, because nothing measures their capacity before they are full.
 
 ## Wrong guesses
 
@@ -55,6 +76,10 @@ was 6 to 9 points above the mean, and with the new balancer 3 to 4.
 - **In an overload, a link that waits for seconds is dead.** With sink ports of 5 Mb/s, 5 of 40 seeds then stalled for over 10 s.
 - **A move should cost its load.** One elephant then spent the budget that the light partitions beside it needed, and lagged by 9.5 s.
 - **A token bucket for map versions.** It left small clusters unbalanced for 20 s after a fault, and did not limit the versions that end a move. Common rounds do both.
-- **Handovers make any delay less urgent.** A node with 5% of its port rate was then impaired up to 1.6 s later.
+- **Handovers make any delay less urgent.** A node with 5% of its port rate was then impaired up to 1.6 s later. Discounting only delays below 200 ms
+  left a sink with 80 ms writes in `stragglers` until 34 s instead of 14, because its quiet partitions are not handed over.
 - **After that failure, a survivor at 100% should shed to one at 60% at once.** Two such rules left unaffected streams 87 to 90% on average, and 90 to 94% without them.
+- **One ingress shard's backlog shows that a stage is overloaded.** A shard with full ports has one too. Balancing then paused for 4 of every 4.5 s, and sudden elephants lagged by 3.7 s instead of 1.7.
+- **A delay below 20 ms is no shortage.** Grants keep a saturated shard's queue short. Counting it while the shard limits its input cut the refusals of `stragglers` from 0.39 to 0.16%.
+- **The sink may be balanced as promptly as ingress.** Its moves at the start of a surge stalled another tenant for 12 s in 1 of 60 seeds; with ten times the evidence, the longest stall is 6.8 s.
 - **No target above 85% of a core, without exception.** A slow disk then kept its partitions in a busy cluster.

@@ -22,10 +22,8 @@ constexpr Duration kMinImpairingDelay = 100ms;
 constexpr Duration kLateStreamDelay = 500ms;
 /// A shard is congested without any delay if this part of its load falls behind at the taps.
 constexpr double kMinLaggingFraction = 0.3;
-/// Three holders take the load off a slow one within seconds, so its delay counts this many times less, and 70 ms
-/// lowers a weight only after half a minute. A longer delay than the second value holds up the handovers too.
-constexpr int kHandoverDiscount = 3;
-constexpr Duration kMaxDiscountedDelay = 200ms;
+/// Three holders hand a late stream over within seconds, so it counts this many times less.
+constexpr double kHandoverDiscount = 3;
 /// From its first fault until the first probe, if the other nodes lack capacity.
 constexpr Duration kUrgentProbeDelay = 2s;
 
@@ -200,14 +198,15 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
   const auto is_late = [&](const PartitionLoad& load) {
     return is_lagging(load) || view.backlogged_partitions.contains(load.partition);
   };
-  Duration excess_delay = delay - delays.max_delay;
-  if (excess_delay > 0s) {
-    const double late_fraction = report.overload == Overload::kIngress ? 1 : compute_load_fraction(report, is_late);
-    excess_delay += from_seconds(late_fraction * late_fraction * to_seconds(kLateStreamDelay));
-  }
-  const Duration severe_delay = std::max<Duration>(delay - delays.max_delay - kMaxDiscountedDelay, 0s);
-  evidence.record_delay(severe_delay + (excess_delay - severe_delay) / (view.has_standbys ? kHandoverDiscount : 1),
-                        elapsed);
+  // Admission keeps the queue of a shard that limits its input short, so a shorter delay marks it as the cause.
+  const bool limits_input = report.overload == Overload::kIngress;
+  const Duration short_delay = std::max(from_seconds(kLoadControl.outlier_ratio * to_seconds(delays.usual_delay)),
+                                        kLoadControl.min_network_delay);
+  const Duration excess_delay = delay - (limits_input ? short_delay : delays.max_delay);
+  const double late_fraction = compute_load_fraction(report, is_late);
+  const double late_weight = late_fraction * late_fraction / (view.has_standbys ? kHandoverDiscount : 1);
+  const double late_s = to_seconds(kLateStreamDelay) * (limits_input ? 1 : late_weight);
+  evidence.record_delay(excess_delay > 0s ? excess_delay + from_seconds(late_s) : 0s, elapsed);
   if (excess_delay > 0s || compute_load_fraction(report, is_lagging) > kMinLaggingFraction) {
     view.congested_shards.insert(shard);
   }
@@ -307,9 +306,9 @@ void HolderHealth::review_exclusion(RoleView& view, NodeId node, const RoleDelay
   const bool is_spare_needed =
       record.state == State::kSpare && (has_unreplaced_failure_ || !are_all_others_healthy(view, node));
   // A first fault may have been brief, and the other nodes cannot wait out its exclusion.
-  const bool is_capacity_needed =
-      view.lacks_capacity() && exclusion.duration == kLoadControl.min_holder_exclusion &&
-      (record.state == State::kSpare || now_ >= exclusion.end_time - exclusion.duration + kUrgentProbeDelay);
+  const bool is_capacity_needed = view.lacks_capacity() && exclusion.duration == kLoadControl.min_holder_exclusion &&
+                                  ((record.state == State::kSpare && view.has_reported_overload(Overload::kIngress)) ||
+                                   now_ >= exclusion.end_time - exclusion.duration + kUrgentProbeDelay);
   exclusion.end_time = is_spare_needed || is_capacity_needed ? std::min(exclusion.end_time, now_) : exclusion.end_time;
   if (count_expendable_nodes(view) < 0 || must_yield) {
     readmit(view, node, "its role has too few other nodes");

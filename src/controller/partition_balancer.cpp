@@ -27,6 +27,8 @@ constexpr double kTolerance = 0.07;
 constexpr double kFinalDeviation = 0.01;
 /// Moves start once a shard's accumulated excess equals its share for this long, which is about a move's pause.
 constexpr Duration kMoveCost = 40ms;
+/// A new sink primary reroutes every stream of its partition. A surge shows as an overload before this has added up.
+constexpr Duration kSinkMoveCost = 400ms;
 constexpr Duration kExcessLifetime = 4s;
 
 /// After a new primary, and after a handover or a lag. The second is also the first exclusion of a shard.
@@ -72,7 +74,7 @@ void PartitionBalancer::balance_direction(const RoleView& view, MovePlanner& pla
     const double deviation = get_level(shard) - level;
     update_trigger(trigger, view, shard, deviation, layout.compute_level(shard, direction, 1));
     const bool is_relief = deviation > 0 && view.is_slow(shard);
-    const bool is_urgent = is_relief || std::max(deviation, -deviation / 2) > kLoadControl.max_imbalance_tolerance;
+    const bool is_urgent = is_relief || std::abs(deviation) > kLoadControl.max_imbalance_tolerance;
     // The moves to a new shard, and off one with a lowered weight, end by themselves.
     const bool is_free = trigger.is_joining || (is_relief && view.get_weight(shard) < 1);
     const double budget = is_free ? 1 : budget_ - (is_urgent ? 0 : kReservedFraction);
@@ -99,7 +101,9 @@ void PartitionBalancer::follow_handovers(const RoleView& view, const std::vector
       histories_[change.partition].pin_end_time = now_ + kPinTime;
       const Holders& holders = partitions[change.partition].holders;
       // The map may show the change already, and a report of an earlier round has then named the slow shard.
-      if (holders.size() > 1 && is_term_of_epoch(change.term, partitions[change.partition].epoch)) {
+      // A dominant partition also moves because it fills any holder.
+      if (holders.size() > 1 && !planner.is_dominant(change.partition) &&
+          is_term_of_epoch(change.term, partitions[change.partition].epoch)) {
         exclusions_[holders[holders[0].shard == primary ? 1 : 0].shard].record_fault(now_, kPinTime);
       }
     }
@@ -125,7 +129,8 @@ std::set<ShardId> PartitionBalancer::pin_costly_partitions(const RoleView& view,
     }
     const bool is_recent = now_ < history.cooldown_end_time;
     const bool is_backlogged = view.backlogged_partitions.contains(id);
-    if (is_recent && (is_backlogged || view.is_overloaded || planner.is_dominant(id))) {
+    const bool has_slow_backup = view.get_weight(partitions[id].holders.back().shard) < kLoadControl.min_holder_weight;
+    if (is_recent && !has_slow_backup && (is_backlogged || view.is_overloaded || planner.is_dominant(id))) {
       planner.freeze_partition(id);
     } else if (now_ < history.pin_end_time || (is_recent && planner.is_heavy(id)) ||
                (is_backlogged && !is_input_refused)) {
@@ -182,11 +187,11 @@ void PartitionBalancer::update_trigger(Trigger& trigger, const RoleView& view, S
                                         : std::max(2 * granularity, is_congested ? kCongestedTolerance : kTolerance);
   // A shard with too little load delays nothing itself, so its deviation counts half.
   const double excess = std::max(deviation, -deviation / 2) - std::min(tolerance, kLoadControl.max_imbalance_tolerance);
+  const double cost_s = to_seconds(view.role == kSinkRole ? kSinkMoveCost : kMoveCost);
   const double rate = excess - trigger.excess_s / to_seconds(kExcessLifetime);
-  trigger.excess_s =
-      std::clamp(trigger.excess_s + rate * to_seconds(kLoadControl.move_interval), 0.0, 2 * to_seconds(kMoveCost));
+  trigger.excess_s = std::clamp(trigger.excess_s + rate * to_seconds(kLoadControl.move_interval), 0.0, 2 * cost_s);
   trigger.is_joining &= deviation < 0 && (excess > 0 || trigger.is_active);
-  trigger.is_active |= excess > 0 && trigger.excess_s >= to_seconds(kMoveCost);
+  trigger.is_active |= excess > 0 && trigger.excess_s >= cost_s;
   // In an overload, a shard's load is what it could take, and no move adds capacity except to a new or from a slow one.
   if (is_stage_overloaded(view)) {
     trigger.is_active &= deviation > 0 && (!has_full_weight || (is_congested && view.role == kSinkRole));

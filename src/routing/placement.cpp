@@ -360,9 +360,12 @@ OverloadNotice compute_excess(PeerLoads peers, const PeerLoad& peer) {
       max_stream_rate = std::max(max_stream_rate, other->weight * total_demand - other->report.heavy_demand);
     }
   }
+  // Light streams can stay on a slow shard that has no queue, but the next burst of a heavy one would cause one.
+  const bool is_unusable =
+      peer.report.filler_speed < kMinUsableSpeed || (peer.weight == 0 && peer.report.heavy_demand > 0);
   return {.excess_fraction = static_cast<float>(1 - share / demand),
           .max_stream_fraction = static_cast<float>(max_stream_rate / demand),
-          .is_urgent = (is_overloaded(peer) || peer.report.filler_speed < kMinUsableSpeed) &&
+          .is_urgent = (is_overloaded(peer) || is_unusable) &&
                        compute_alternative_median(peers, peer, is_overloaded).value_or(0) == 0};
 }
 

@@ -112,12 +112,13 @@ TEST_F(HolderHealthTest, WeightFallsBelowTheServedShareAndRisesWithoutAProbe) {
   EXPECT_EQ(probe_count, 0);
 }
 
-TEST_F(HolderHealthTest, RoleWithStandbysToleratesSlowWritesForHalfAMinute) {
+TEST_F(HolderHealthTest, LateStreamsLeaveTheHoldersTimeForAHandover) {
   holder_count = 3;
   start_role(8);
-  reports[1][0].write_delay = 80ms;
-  EXPECT_EQ(run_for(30s).sum_weights(), 8);
-  EXPECT_LT(run_for(10s).get_weight({1, 0}), kLoadControl.min_holder_weight);
+  set_link_delay(1, 30ms);
+  reports[1][0].partition_loads = {{.bytes_per_s = 1'000'000, .lag = PartitionLag::kReplication}};
+  EXPECT_EQ(run_for(2500ms).sum_weights(), 8);
+  EXPECT_LT(run_for(1s).get_weight({1, 0}), 1);
 }
 
 TEST_F(HolderHealthTest, SlowWritesForATenthOfTheTimeLowerNoWeight) {

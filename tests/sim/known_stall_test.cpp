@@ -213,6 +213,19 @@ TEST(StallTest, HeavyStreamReportsItsSlowIngressNodeAfterAnOverload) {
   EXPECT_TRUE(has_lag_report);
 }
 
+// The new stream alone takes 70% of an ingress node's port, and the light ones 50%.
+TEST(KnownIssue, SuddenHeavyStreamLagsByUnder400MsWhileLightOnesMakeRoom) {
+  const bench::Report report = run_patched_scenario(R"({
+    "duration_s": 12, "partition_count": 256, "nodes": {"ingress": {"port_rates_mbit_s": [50]}},
+    "stream_classes": [
+      {"name": "small", "count": 400, "total_mbit_s": 50, "max_chunk_bytes": 50000, "flush_interval_ms": 500},
+      {"name": "elephant", "count": 1, "total_mbit_s": 17.5, "max_chunk_bytes": 50000, "flush_interval_ms": 500,
+       "active_interval_s": [4, 12]}],
+    "faults": []})");
+  const double latency_ms = report["metrics"]["groups"]["elephant"]["p50_latency_ms"];
+  expect_timing_dependent_failure([&] { EXPECT_LT(latency_ms, 400); });
+}
+
 TEST(KnownIssue, HeavyStreamLeavesASlowPairBeforeItLagsBy1Second) {
   const bench::Report report = run_patched_scenario(R"({
     "duration_s": 14, "partition_count": 128,

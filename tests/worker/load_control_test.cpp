@@ -48,6 +48,19 @@ TEST(MovePlannerTest, BudgetLimitsUrgentMovesUnlessTheShardMustBecomeEmpty) {
   EXPECT_THAT(run_planner({.excess_fraction = 1, .is_urgent = true}, fractions, 3s), testing::SizeIs(1000));
 }
 
+TEST(MovePlannerTest, EachMoveOfALightStreamUsesAFixedPartOfTheBudget) {
+  const std::vector<double> fractions(2000, 0.0005);
+  EXPECT_LE(run_planner({.excess_fraction = 0.1}, fractions, 30s).size(), 400U);
+  // Without a queue, a weight of zero is no reason to exceed the budget.
+  EXPECT_LE(run_planner({.excess_fraction = 1}, fractions, 30s).size(), 400U);
+}
+
+TEST(MovePlannerTest, OneHeavyStreamMovesInsteadOfHundredsOfLightOnes) {
+  std::vector<double> fractions(1801, 0.0005);
+  fractions.front() = 0.1;
+  EXPECT_THAT(run_planner({.excess_fraction = 0.105}, fractions, 1500ms), testing::ElementsAre(0));
+}
+
 TEST(MovePlannerTest, StreamsThatAreLeavingCountAgainstTheExcess) {
   StreamMovePlanner planner;
   planner.end_interval({.excess_fraction = 0.105});
