@@ -35,6 +35,7 @@ window per shard, and a queue.
 | The grant counts the chunk that renews it | 500 new streams each had two chunks granted, which filled the ports for 3 s. Established elephants: 1,000 to 1,500 ms | One chunk: 136 to 310 ms |
 | A round of turns takes as long as the wait after which a stream is overdue | All streams were overdue, so turns went by arrival. On real processes, elephants got 0.3 of 12.7 Gb/s | A round takes half of it, and overdue streams get every other turn |
 | A stream's window starts at its own late result | A starved stream has no result, so it sent its whole backlog, and stalled for 12.7 s | It starts at the stream's next chunk: 7.5 s |
+| The check of log space is unchanged | A stream's chunks no longer arrive together, so first chunks took the state reserve in turn, and 3 of 200 seeds stalled for good | A first chunk needs a log below its capacity: 0 of 500 |
 | New streams yield whenever a result is overdue | If all are new, their routes only starve behind replication: a stall of 12.6 s | Only beside established streams: 0.6 s |
 
 ## Each rule against its absence
@@ -51,9 +52,12 @@ Simulated, one seed each unless there are several figures. The surges are those 
 | | `initial_overload_stage`: elephants, Mb/s | 270 | 140 |
 | The log absorbs a burst | `cold_start`: busy replies | 0, 0, 0, 2 | 12, 2, 8, 3 |
 | New streams yield | The sink's ports, 16 seeds: the three longest stalls, s | 5.6, 6.3, 8.3 | 7.0, 8.9, 11.3; but the mean falls from 4.9 to 2.5 |
-| They yield before a limit | The same | 5.6, 6.3, 8.3 | 8.3, 8.8, 9.0; mean 6.2 |
+| They yield before a limit, from a backlog of 1 s | The same | 5.6, 6.3, 8.3 | 8.3, 8.8, 9.0; mean 6.2 |
+| From 300 ms instead | The same, 40 seeds | 5.1, 5.7, 6.2 | 6.5, 7.3, 12.1 |
 | Streams without headroom count as new after a failure | Longest stall, s; older elephants' refused chunks | 3.2, 3.4; 0.2% | 6.6, 6.4; 0.3 and 1.5% |
-| Excess writes wait for a short replication queue | `ingress_overload`, as above | 136 | 138. It was kept for failovers, and not measured there |
+| A starved shard keeps the widest window | All ingress CPUs 300 times slower, 12 seeds: longest stall, s | 5.6 to 7.5 | 6.6 to 11.1 |
+| The window narrows only at 85% of the peak rate | Five overloads of ingress | The same | The same. It guards against a delay that load does not cause, which none of them has |
+| Excess writes wait for a short replication queue | `ingress_overload`, as above | 136, 306 | 138, 153. It was kept for failovers, and not measured there |
 
 The two limits on established traffic that is 8 s behind were not measured apart. They exist for P4's busy reply, not for speed.
 
@@ -70,7 +74,13 @@ The two limits on established traffic that is 8 s behind were not measured apart
 | Twice a stage's capacity while streams open: longest stall | 11.9 s | 9.7 s |
 | Real processes, `kinsale` at 20 Gb/s, three alternating runs: elephant p99, ms | 6,840, 8,395, 2,022 | 637, 684, 80 |
 | Its busy replies | 109,000, 86,000, 22,000 | 4, 2, 0 |
-REAL
+
+## Open
+
+- **Real processes beyond their capacity were measured only with an early version,** which delivered 13 to 15 Gb/s of 24 to 45 offered, against a capacity near 20,
+  with stalls of 14 to 26 s. It had the fourth wrong guess above, and 7,000 to 14,000 streams moved. An outage of all taps was not run on them.
+- Generated scenarios, as of the first commit with grants: of about 295 from seed 41,000,000 on, 89 fail a criterion, 50 miss the 80% (42 of 212 in 0.3.0), and four stall for 12 to 29 s (one of 212). Their causes were not isolated.
+
 ## A distant stream
 
 With a round trip of 40 ms, one stream carried 2 MiB per round trip, which is a link's standing credit. The window doubled only if a request exceeded the limit, but the

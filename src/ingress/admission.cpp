@@ -21,7 +21,7 @@ constexpr Duration kDownstreamLifetime = 2s;
 
 /// A result is late if the stream's next chunk has waited this long.
 constexpr Duration kMaxResultDelay = 1s;
-/// In a shortage after ingress, an excess stream with an older backlog gets a ResultWindow.
+/// An older backlog makes new streams yield. In a shortage after ingress, it gives an excess stream a ResultWindow.
 constexpr Duration kMaxExcessDelay = 300ms;
 /// A stage above this utilization explains late results.
 constexpr double kSaturatedUtilization = 0.9;
@@ -143,7 +143,7 @@ void Admission::record_chunk(IngressStream& stream, const ChunkInfo& chunk, bool
   if (delay <= kMaxExcessDelay || !is_enabled_) {
     return;
   }
-  if (delay > kMaxResultDelay && !stream.is_recovering() && is_delay_unusual(stream)) {
+  if (!stream.is_recovering() && is_delay_unusual(stream)) {
     overdue_result_time_ = now;
   }
   const bool is_excess = !stream.is_recovering() && !is_established(stream, chunk.byte_count);
@@ -218,6 +218,9 @@ void Admission::update_ingress_shortage(Duration timer_lateness) {
       (has_established_traffic || is_starved) && has_lasted(long_queue_start_time_, kMaxHarmfulBurstTime);
   if (!is_recent(ingress_shortage_time_, kShortageLifetime)) {
     window_bytes_.reset();
+  } else if (is_ingress_short() && is_starved) {
+    // Its delay is the wait for a processor, which a narrow window would only add to each turn.
+    window_bytes_ = std::max(rate * to_seconds(GrantQueue::kChargePeriod), kMinWindowBytes);
   } else if (is_ingress_short()) {
     resize_window(is_queue_long || (has_established_traffic && log_delay > threshold / kThresholdPerTarget));
   } else if ((is_harmful || has_lasted(queue_start_time_, kMaxBurstTime)) &&

@@ -11,10 +11,10 @@ class FullLogKnownIssue : public ScriptedClusterTest {
   static constexpr uint32_t kSnapshotBytes = 150'000;
 
   /// Every stream has a first chunk before any has a second. Their state takes 86% of the log's capacity.
-  bool run_streams(uint32_t chunk_bytes) {
+  bool run_streams(uint32_t chunk_bytes, size_t chunk_count = 2) {
     schedule_.stages = {{.snapshot_bytes = kSnapshotBytes}};
     for (int index = 0; index < 28; ++index) {
-      add_stream(2, chunk_bytes, 20s, index * 500ms);
+      add_stream(chunk_count, chunk_bytes, 20s, index * 500ms);
     }
     start_cluster();
     cluster_->start_load();
@@ -26,9 +26,13 @@ TEST_F(FullLogKnownIssue, ChunksOfOverTwiceTheStateFinish) {
   EXPECT_TRUE(run_streams(kSnapshotBytes * 21 / 10));
 }
 
+TEST_F(FullLogKnownIssue, TwoChunksOfUnderTwiceTheStateFinish) {
+  EXPECT_TRUE(run_streams(kSnapshotBytes * 19 / 10));
+}
+
 // A log that is half full discards a checkpoint that frees less than twice its size.
 TEST_F(FullLogKnownIssue, ChunksOfUnderTwiceTheStateFinish) {
-  const bool is_finished = run_streams(kSnapshotBytes * 19 / 10);
+  const bool is_finished = run_streams(kSnapshotBytes / 5, 12);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_finished), "is_finished");
 }
 
