@@ -146,6 +146,24 @@ def test_node_that_is_down_may_have_the_only_copy(start_cluster: Callable[..., C
     assert answer.exit_code == ExitCode.UNAVAILABLE and last_name in answer.manifest["problems"][0]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no archive knows of the lost streams")
+def test_answer_is_incomplete_after_every_archive_is_lost(
+    start_cluster: Callable[..., Cluster], captures: list[Path]
+) -> None:
+    cluster = start_cluster(create_config())
+    cluster.run("send", "--chunk-bytes", 50_000, *captures)
+    cluster.read_results(STREAM_COUNT)
+    for name in list_names(cluster, "ingress"):
+        cluster.wait_until_healthy()
+        cluster.kill(name, lose_disk=True)
+        cluster.up()
+    cluster.wait_until_healthy()
+    answer = query_packets(cluster)
+    assert answer.records != list_all_records(captures)
+    if answer.exit_code != ExitCode.UNAVAILABLE:
+        pytest.fail("the answer lacks packets and claims to be complete")
+
+
 def test_second_send_of_lanes_keeps_their_packets(start_cluster: Callable[..., Cluster], captures: list[Path]) -> None:
     cluster = start_cluster(create_config())
     cluster.run("send", "--lanes", 2, captures[0])
