@@ -176,6 +176,24 @@ TEST_F(HandoverTest, SlowPrimaryKeepsAPartitionUntilItsBulkTransferEnds) {
   EXPECT_EQ(find_primary(), kBackup);
 }
 
+TEST_F(HandoverTest, ThroughputReturnsAfterAPauseWhileAllPortsAre70PercentBusy) {
+  for (const NodeId node : {kPrimary, kBackup, kStandby}) {
+    for (const size_t port : {0, 1}) {
+      simulation_.get_fabric().set_port(LogCluster::get_host_name(node), port, {.rate_mbit_s = 4});
+    }
+  }
+  entry_bytes_ = 14'000;
+  run_load(10s, true);
+  const NodeId paused_node = cluster_.get_assignment(0).holders[1].shard.node;
+  cluster_.get_process(paused_node).process.pause();
+  run_load(800ms);
+  cluster_.get_process(paused_node).process.resume();
+  run_load(30s, true);
+  const uint64_t committed_bytes = model_.committed_bytes;
+  run_load(10s, true);
+  EXPECT_GT(model_.committed_bytes - committed_bytes, entry_bytes_ * (10s / 20ms) / 10 * 9);
+}
+
 TEST_F(HandoverTest, ShortSlownessMovesNothing) {
   for (int round = 0; round < 10; ++round) {
     const NodeId node = round % 2 == 0 ? kPrimary : kBackup;

@@ -21,7 +21,8 @@ class FaultSchedule {
  public:
   explicit FaultSchedule(uint64_t seed)
       : cluster_(seed, 3 + seed % 2, kPartitionCount, LogSettings::kMinShardLimitBytes, get_holder_count(seed)),
-        release_percent_(1 + seed % 3 * 8) {}
+        release_percent_(1 + seed % 3 * 8),
+        has_lags_(seed / 16 % 2 == 1) {}
 
   /// Returns the committed bytes.
   uint64_t run() {
@@ -29,6 +30,9 @@ class FaultSchedule {
       write_entry();
       if (draw(30) == 0) {
         inject_fault(draw(cluster_.get_node_count()));
+      }
+      if (has_lags_ && draw(100) == 0) {
+        lags_[draw(kPartitionCount)] = draw(2) == 0 ? PartitionLag::kInput : PartitionLag::kReplication;
       }
       if (step % 10 == 0) {
         if (simulation_.get_time() >= controller_return_time_) {
@@ -76,7 +80,7 @@ class FaultSchedule {
     if (!cluster_.is_running(node)) {
       return;
     }
-    switch (draw(25)) {
+    switch (draw(19)) {
       case 0:
         cluster_.stop_node(node, draw(2) == 0);
         break;
@@ -115,13 +119,8 @@ class FaultSchedule {
       case 15:
         controller_return_time_ = simulation_.get_time() + Duration(draw(4'000'000'000));
         break;
-      case 16:
-      case 17:
-      case 18:
-        change_holders(draw(kPartitionCount), node);
-        break;
       default:
-        lags_[draw(kPartitionCount)] = draw(2) == 0 ? PartitionLag::kInput : PartitionLag::kReplication;
+        change_holders(draw(kPartitionCount), node);
     }
   }
 
@@ -301,6 +300,7 @@ class FaultSchedule {
   LogCluster cluster_;
   Simulation& simulation_ = cluster_.get_simulation();
   const uint64_t release_percent_;
+  const bool has_lags_;
   std::map<NodeId, DiskImage> old_images_;
   std::map<PartitionId, PartitionLag> lags_;
   bool has_failed_disk_ = false;
@@ -313,7 +313,7 @@ class FaultSchedule {
 
 uint64_t get_seed_count() {
   const char* text = std::getenv("EAGERPIPE_SEED_COUNT");
-  return text != nullptr ? std::stoull(text) : 16;
+  return text != nullptr ? std::stoull(text) : 32;
 }
 
 class RandomFaultsTest : public testing::TestWithParam<uint64_t> {};

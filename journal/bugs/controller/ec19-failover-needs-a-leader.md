@@ -18,3 +18,5 @@ Two single faults used to leave a cluster without a useful leader, and no longer
 [a partly cut-off leader](fs2-leader-partitioned-from-holders.md) and [a cut-off standby](no5-cut-off-standby-takes-lead.md).
 
 **Test.** `KnownIssue.HolderIsReplacedWithoutEtcd` expects the stall, and all results once etcd returns.
+
+Fixed in 0.4.0: [clients find the elected primary](../../finding-primaries.md), and `ElectedPrimaryTest` replaces that test.

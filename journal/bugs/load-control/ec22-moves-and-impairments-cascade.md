@@ -9,4 +9,4 @@
 
 A heavy stream also stayed longer on a slow ingress node, because it reported no lag for 30 s after a busy reply. A plain 4 s instead was
 tried first. It also reported a stream that only caught up after its refusal, whose move would add a pause. The reports now resume once a chunk, 4 s or more after the
-last busy reply, shows that the stream has caught up. Test: `StallTest.RecentlyRefusedHeavyStreamReportsItsSlowIngressNode`.
+last busy reply, shows that the stream has caught up. Test: `StallTest.HeavyStreamReportsItsSlowIngressNodeAfterAnOverload`.
