@@ -52,16 +52,17 @@ was 6 to 9 points above the mean, and with the new balancer 3 to 4.
 ## Results
 
 Single simulated runs, with the p99 of small streams and of elephants in ms. "Before" is the earlier controller and stage rules, without handovers and grants.
-The two noisy clusters were drawn after the rules were chosen. Their comparison is `static_hash`, which keeps the handovers and the weights of holders.
+The first two clusters were not used for tuning. They, and the fourth row, ran before the last changes. Their comparison is `static_hash`, which keeps the handovers and the weights of holders.
 
 | Scenario | These rules | Comparison |
 | --- | --- | --- |
 | Slow CPUs (8 times) and disks for 1 to 5 s | 753; 744 | 1,912; 3,032 |
 | Pauses, slow CPUs and disks, and limited pairs | 628; 2,315 | 647; 2,614 |
-| Stage nodes pause for 10 to 500 ms | 426; 544, with 6 moves | Before: 458; 509, with 175 |
+| Stage nodes pause for 10 to 500 ms | 468; 539, with 141 moves | Before: 458; 509, with 175 |
 | Slow holders and stage CPUs for 150 s | 202; 749, with 1,379 partition moves | Before: 209; 612, with 1,445 |
-| `stragglers` | 78; 93. **It fails:** 0.16% of the chunks are refused (limit 0.1), and 80 streams move late (50) | Before: 70; 97, and it passed with 50 late moves |
-| A light stream becomes 70% of an ingress node's ports every 2 s | **1,098 for that stream** (limit 400), with 5,700 stream moves | Before: 590, with 16,800 |
+| `stragglers` | **It fails.** The last run had 98; 1,839, 0.39% of the chunks refused (limit 0.1), and 171 late stream moves (50). Two slightly earlier versions had 78; 92 and 78; 93, with 0.39 and 0.16% refused | Before: 70; 97, and it passed with 50 late moves |
+| A light stream becomes 70% of an ingress node's ports every 2 s | **1,465 for that stream** (limit 400), and 1,098 slightly earlier, with 5,600 stream moves | Before: 590, with 16,800 |
+| `balancing/joining_nodes` and `new_elephants` | They balance, but their longest latencies are **183 and 128** (limit 100) | Before: 129 for the first |
 | One of three ingress nodes with 8 Mb/s ports pauses; mean share that spared streams keep, 18 seeds | **45%** | With handovers and grants, and the earlier controller: 53% |
 
 On 200 machines at 60 Gb/s, the map had 0.7 to 1.4 versions a second instead of 10 to 13.
@@ -80,6 +81,6 @@ the ports need was not tried, because nothing measures their capacity before the
   left a sink with 80 ms writes in `stragglers` until 34 s instead of 14, because its quiet partitions are not handed over.
 - **After that failure, a survivor at 100% should shed to one at 60% at once.** Two such rules left unaffected streams 87 to 90% on average, and 90 to 94% without them.
 - **One ingress shard's backlog shows that a stage is overloaded.** A shard with full ports has one too. Balancing then paused for 4 of every 4.5 s, and sudden elephants lagged by 3.7 s instead of 1.7.
-- **A delay below 20 ms is no shortage.** Grants keep a saturated shard's queue short. Counting it while the shard limits its input cut the refusals of `stragglers` from 0.39 to 0.16%.
+- **A delay below 20 ms is no shortage.** Grants keep a saturated shard's queue short. Counting it while the shard limits its input cut the refusals of `stragglers` from 0.39 to 0.16% in one run, but not in the next, so its gain is unproven.
 - **The sink may be balanced as promptly as ingress.** Its moves at the start of a surge stalled another tenant for 12 s in 1 of 60 seeds; with ten times the evidence, the longest stall is 6.8 s.
 - **No target above 85% of a core, without exception.** A slow disk then kept its partitions in a busy cluster.
