@@ -20,6 +20,24 @@ With the generator, that is 2.2 times the limit of 4.0 core-s/GB, which was coun
 At 18 Gb/s the nodes and the generator use about 20 of the 32 cores, yet four of six runs collapsed, with 4,900 to 7,100 stream moves against about 200 in the two that passed.
 [The data path's fifth pass](data-path-cost.md#fifth-pass-shared-hosts-direct-snapshots-and-sends-by-reference) has the profile by activity, and what stands in the way.
 
+### With grants, handovers and the archive's labels
+
+`170fed9f` against 0.3.0 at 14 Gb/s, in the two rounds in which neither collapsed. The host withheld about 1.5 cores. [The cost of ingress](ingress-cost.md) has the profile by activity, and each change's gain.
+
+| Core-s/GB | 0.3.0 | `170fed9f` |
+| --- | --- | --- |
+| Ingress | 3.90, 4.16 | 3.88, 4.29 |
+| Reassembly | 2.24, 2.40 | 2.22, 2.47 |
+| Decode, feature extraction and classification | 0.95, 1.00 | 1.08, 1.24 |
+| Sink | 0.68, 0.73 | 0.78, 0.89 |
+| All nodes; the generator | 7.96, 8.49; 1.22, 1.30 | 8.13, 9.12; 1.14, 1.32 |
+| Typical chunk; slowest 1%, ms | 42, 46; 69, 76 | 18, 27; 37, 115 |
+
+At 20 Gb/s the warm-up collapsed in each round: 25 to 27 cores were busy, 12 to 14 more threads waited for one, and the busiest ingress shard was at about 90%. With 13 pairs of nodes
+and a fourth decode and sink node, 21 to 22 threads waited. On idle VMs and without admission and moves, earlier commits passed 18 Gb/s in all 10 runs with the usual topology.
+
+With the packet archive on, one run without contention passed 14 Gb/s at 7.93 core-s/GB, of which ingress took 4.09.
+
 ## The profile of 0.3.0
 
 The remaining sections are the first profile of the main job, at 309f80f2. It was not repeated for 0.4.0.
