@@ -143,7 +143,9 @@ void Admission::record_chunk(IngressStream& stream, const ChunkInfo& chunk, bool
   if (delay <= kMaxExcessDelay || !is_enabled_) {
     return;
   }
-  if (!stream.is_recovering() && is_delay_unusual(stream)) {
+  // The catch-up of other streams explains a short backlog after a failure, and yielding would prolong it.
+  const bool is_overdue = delay > kMaxResultDelay || !is_recent(failure_time_, kMaxBurstTime);
+  if (is_overdue && !stream.is_recovering() && is_delay_unusual(stream)) {
     overdue_result_time_ = now;
   }
   const bool is_excess = !stream.is_recovering() && !is_established(stream, chunk.byte_count);
@@ -275,9 +277,11 @@ void Admission::update_new_streams() {
   if (has_lasted(headroom_start_time_, kMaxBurstTime)) {
     headroom_end_time_s_ = std::max(headroom_end_time_s_, old_stream_time_s);
   }
+  const bool has_failed_node = std::ranges::count(context_.map.get().nodes, NodeState::kDown, &NodeInfo::state) > 0;
+  failure_time_ = has_failed_node ? context_.loop.get_time() : failure_time_;
   if (!queue_start_time_ && !is_capacity_short() && stage.utilization <= kSaturatedUtilization) {
     established_end_time_s_ = old_stream_time_s;
-  } else if (std::ranges::count(context_.map.get().nodes, NodeState::kDown, &NodeInfo::state) > 0) {
+  } else if (has_failed_node) {
     // The streams that opened without headroom for this failure yield, so that the others keep their throughput (P3).
     established_end_time_s_ = std::min(established_end_time_s_, headroom_end_time_s_);
   }

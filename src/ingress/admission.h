@@ -116,6 +116,8 @@ class Admission {
 
   /// The latest chunk of a paced stream whose result was overdue, also from a failure that is not yet detected.
   EventTime overdue_result_time_;
+  /// When the map last showed a node as down.
+  EventTime failure_time_;
   /// The latest late result of a paced stream, and that stream.
   EventTime late_result_time_;
   uint64_t late_stream_id_ = 0;
