@@ -88,17 +88,28 @@ def has_tap_reconnected(cluster: Cluster, tap_count: int, duration_s: float) -> 
     return reconnect.is_set()
 
 
-LINKS_TIME_OUT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="TCP backs off for over 3 s")
-
-
-@pytest.mark.parametrize(("tap_count", "duration_s"), [(1, 5), pytest.param(20, 90, marks=LINKS_TIME_OUT)])
-def test_links_that_share_a_short_queue_do_not_time_out(cluster_thread_id, start_cluster, tap_count, duration_s):
-    cluster = start_cluster(SMALL_CLUSTER)
+def check_taps_keep_links(cluster_thread_id: int, cluster: Cluster, tap_count: int, duration_s: float) -> None:
     with ThreadPoolExecutor(1) as uplink_thread:
         uplink_thread.submit(create_uplink, cluster_thread_id).result()
         configure_interface("downlink", "10.0.0.1")
         if uplink_thread.submit(has_tap_reconnected, cluster, tap_count, duration_s).result():
             pytest.fail("a tap has lost its link")
+
+
+LINKS_TIME_OUT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="TCP backs off for over 3 s")
+
+
+@pytest.mark.parametrize(("tap_count", "duration_s"), [(1, 5), pytest.param(20, 90, marks=LINKS_TIME_OUT)])
+def test_links_that_share_a_short_queue_do_not_time_out(cluster_thread_id, start_cluster, tap_count, duration_s):
+    # A handover also replaces a tap's link, and would be mistaken for a timeout.
+    cluster = start_cluster(SMALL_CLUSTER + "[routing]\nhandovers = false\n")
+    check_taps_keep_links(cluster_thread_id, cluster, tap_count, duration_s)
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="no holder measures the tap's other paths")
+def test_tap_that_fills_its_own_uplink_keeps_its_primary(cluster_thread_id, start_cluster):
+    """On a busy machine, the handover can come after the test has ended."""
+    check_taps_keep_links(cluster_thread_id, start_cluster(SMALL_CLUSTER), tap_count=1, duration_s=5)
 
 
 @contextmanager
