@@ -4,7 +4,4 @@
 // huge pages resident, so there are few; threads allocate from their own caches. Freed pages serve allocations of
 // any size, which saves page faults. They return to the kernel within 10 s, unless src/base/heap.h retains them.
 // A thread's cache also holds the read buffer that OpenSSL allocates for each message.
-// It is trimmed rarely, because the default interval is a few chunks.
-const char* malloc_conf =
-    "thp:always,metadata_thp:always,narenas:2,lg_extent_max_active_fit:64,tcache_max:131072,tcache_gc_incr_bytes:"
-    "4194304";
+const char* malloc_conf = "thp:always,metadata_thp:always,narenas:2,lg_extent_max_active_fit:64,tcache_max:131072";

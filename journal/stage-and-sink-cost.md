@@ -33,7 +33,7 @@ The stages' figures are from two builds of `stage_cost` that shared a core, on f
 | B-trees for a partition's streams and the sink's routes | They had 6% of a sink's time while 6,600 streams opened per second | Yes |
 | A stage's status finds its heaviest streams in one pass | The sort had 3% of a later stage in `kinsale`, and 6% with 100,000 streams | Yes |
 | Snapshots sort their tables by buckets, reserve their size, and prefetch | Decode 4%, features 14%, reassembly's snapshots 4% | Yes |
-| `tcache_gc_incr_bytes` of 4 MiB instead of 64 KiB | Reassembly and decode 3% | Yes |
+| `tcache_gc_incr_bytes` of 4 MiB instead of 64 KiB | Reassembly and decode 3% | No. With the larger `tcache_max`, an idle stage kept 13 to 17 MiB after a surge instead of 2 to 7 (12 runs each) |
 | Prefetch the flows of a chunk's first 16, first 100 or all packets | 1 to 3% slower | No |
 | Inline the copy of each number that `ByteWriter` writes | None: 50 ns per header either way | No |
 
