@@ -243,6 +243,7 @@ nlohmann::json Controller::get_status() const {
           {"warnings", stored_map_->pipelines.empty() ? std::vector<std::string>()
                                                       : list_pipeline_warnings(stored_map_->pipelines.back())},
           {"connected_node_count", membership_.get_member_count()},
+          {"has_data", stored_map_->has_data},
           {"is_recovering_map", phase_ != Phase::kLeading},
           {"upgrade_refusal", upgrade_refusal_},
           {"recovering_partition_count", recovering_count},

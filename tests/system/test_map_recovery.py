@@ -85,6 +85,8 @@ def test_second_map_without_data_yields_to_the_first(cluster_with_second_map, ca
 def test_two_maps_with_data_are_reported_and_each_can_be_continued(cluster_with_second_map, capture):
     cluster = cluster_with_second_map
     send_stream(cluster, capture, "second")
+    # A stream can finish before a heartbeat reports its entries.
+    wait_until(lambda: cluster.request("controller-0", "/controller/status", {})["has_data"], "the second map has data")
     names = list_data_node_names(cluster)
     cluster.kill(*names)
     swap_disks(cluster, names)
