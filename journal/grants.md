@@ -54,8 +54,8 @@ Simulated, one seed each unless there are several figures. The surges are those 
 | New streams yield | The sink's ports, 16 seeds: the three longest stalls, s | 5.6, 6.3, 8.3 | 7.0, 8.9, 11.3; but the mean falls from 4.9 to 2.5 |
 | They yield before a limit, from a backlog of 1 s | The same | 5.6, 6.3, 8.3 | 8.3, 8.8, 9.0; mean 6.2 |
 | From 300 ms instead | The same, 40 seeds | 5.1, 5.7, 6.2 | 6.5, 7.3, 12.1 |
-| But from 1 s until 4 s after a failure | Generated scenario 1, six traffic seeds: the two lowest throughput ratios of spared streams | 0.91, 0.99 | 0.70, 0.86. The 300 ms had been measured only without failures, and broke this scenario's test |
-| | 64 new generated scenarios: runs that break a promise | 14 | 14, so the gain is not shown beyond that scenario |
+| But from 1 s while a node is down, and for 4 s more | Generated scenario 1, six traffic seeds: the two lowest throughput ratios of spared streams | 0.91, 0.99 | 0.70, 0.86. The 300 ms had been measured only without failures, and broke this scenario's test |
+| | 64 new generated scenarios: runs that break a promise | 14 | 14, so the gain is not shown beyond that scenario. A surge during an outage loses the shorter limit, and was not measured |
 | Streams without headroom count as new after a failure | Longest stall, s; older elephants' refused chunks | 3.2, 3.4; 0.2% | 6.6, 6.4; 0.3 and 1.5% |
 | A starved shard keeps the widest window | All ingress CPUs 300 times slower, 12 seeds: longest stall, s | 5.6 to 7.5 | 6.6 to 11.1 |
 | The window narrows only at 85% of the peak rate | Five overloads of ingress | The same | The same. It guards against a delay that load does not cause, which none of them has |

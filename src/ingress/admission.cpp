@@ -143,7 +143,7 @@ void Admission::record_chunk(IngressStream& stream, const ChunkInfo& chunk, bool
   if (delay <= kMaxExcessDelay || !is_enabled_) {
     return;
   }
-  // The catch-up of other streams explains a short backlog after a failure, and yielding would prolong it.
+  // While a node is down and just afterwards, catch-up and repair cause short backlogs, which yielding would prolong.
   const bool is_overdue = delay > kMaxResultDelay || !is_recent(failure_time_, kMaxBurstTime);
   if (is_overdue && !stream.is_recovering() && is_delay_unusual(stream)) {
     overdue_result_time_ = now;
