@@ -146,10 +146,11 @@ def test_node_that_is_down_may_have_the_only_copy(start_cluster: Callable[..., C
     assert answer.exit_code == ExitCode.UNAVAILABLE and last_name in answer.manifest["problems"][0]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no archive knows of the lost streams")
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="no archive knows of the lost streams")
 def test_answer_is_incomplete_after_every_archive_is_lost(
     start_cluster: Callable[..., Cluster], captures: list[Path]
 ) -> None:
+    """It passes if a backfill happens to copy the unreleased end of a stream, which then shows the loss."""
     cluster = start_cluster(create_config())
     cluster.run("send", "--chunk-bytes", 50_000, *captures)
     cluster.read_results(STREAM_COUNT)
