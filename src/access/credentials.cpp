@@ -1,6 +1,8 @@
 #include "access/credentials.h"
 
 #include <algorithm>
+#include <charconv>
+#include <chrono>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
@@ -18,6 +20,8 @@ namespace {
 constexpr std::string_view kFormatPrefix = "ep1";
 constexpr size_t kIdentifierBytes = 8;
 constexpr size_t kCheckDigitCount = 8;
+/// An identifier begins with its time of issue in milliseconds. Its other digits are random.
+constexpr size_t kTimeDigitCount = 11;
 
 std::string format_hex(ByteView bytes) {
   return fmt::format("{:02x}", fmt::join(bytes, ""));
@@ -56,6 +60,14 @@ bool is_unchecked_credential_id(std::string_view id) {
   return id.size() == 2 * kIdentifierBytes && id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
+uint64_t get_issue_time_ms(std::string_view id) {
+  uint64_t time_ms = 0;
+  if (id.size() == 2 * kIdentifierBytes + kCheckDigitCount) {
+    std::from_chars(id.data(), id.data() + kTimeDigitCount, time_ms, 16);
+  }
+  return time_ms;
+}
+
 std::optional<PeerIdentity> parse_credential(std::string_view credential) {
   const std::vector<std::string> fields = absl::StrSplit(std::string(credential), '.');
   if (fields.size() != 5 || fields[0] != kFormatPrefix) {
@@ -83,17 +95,18 @@ std::string CredentialAuthority::sign(const PeerIdentity& identity) const {
 }
 
 std::string CredentialAuthority::issue(CredentialKind kind, const std::string& tenant) const {
-  return sign(
-      {.kind = kind, .credential_id = append_check_digits(generate_random_hex(kIdentifierBytes)), .tenant = tenant});
+  const int64_t time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  const std::string digits =
+      fmt::format("{:0{}x}{}", time_ms, kTimeDigitCount, generate_random_hex(kIdentifierBytes).substr(kTimeDigitCount));
+  return sign({.kind = kind, .credential_id = append_check_digits(digits), .tenant = tenant});
 }
 
 bool CredentialAuthority::has_issued(std::string_view id) const {
   return id.size() > 2 * kIdentifierBytes && id == append_check_digits(id.substr(0, 2 * kIdentifierBytes));
 }
 
-std::string CredentialAuthority::append_check_digits(std::string_view random_digits) const {
-  return fmt::format("{}{:.{}}", random_digits, compute_signature(fmt::format("id.{}", random_digits)),
-                     kCheckDigitCount);
+std::string CredentialAuthority::append_check_digits(std::string_view digits) const {
+  return fmt::format("{}{:.{}}", digits, compute_signature(fmt::format("id.{}", digits)), kCheckDigitCount);
 }
 
 PeerIdentity CredentialAuthority::verify(std::string_view credential, const ClusterMap& map) const {

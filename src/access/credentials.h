@@ -31,6 +31,9 @@ bool is_valid_name(std::string_view name);
 /// Whether `id` has the format of the releases before 0.4.0, whose identifiers have no check digits.
 bool is_unchecked_credential_id(std::string_view id);
 
+/// The wall time at which the credential `id` was issued; 0 if a release before 0.4.0 has issued it.
+uint64_t get_issue_time_ms(std::string_view id);
+
 /// Returns what a credential claims, without verifying it; nothing if it is malformed.
 std::optional<PeerIdentity> parse_credential(std::string_view credential);
 
@@ -41,7 +44,7 @@ class CredentialAuthority {
 
   /// Signs `identity`. Throws Error (kBadInput) unless it has a valid tenant, or is an admin or a node without one.
   std::string sign(const PeerIdentity& identity) const;
-  /// Signs an identity with a new identifier, which consists of random digits and their check digits.
+  /// Signs an identity with a new identifier, which consists of the time, random digits and check digits.
   std::string issue(CredentialKind kind, const std::string& tenant) const;
   /// Whether `id` has the check digits of this secret. A mistyped identifier, or another cluster's, does not.
   bool has_issued(std::string_view id) const;
@@ -57,7 +60,7 @@ class CredentialAuthority {
 
  private:
   std::string compute_signature(std::string_view claims) const;
-  std::string append_check_digits(std::string_view random_digits) const;
+  std::string append_check_digits(std::string_view digits) const;
 
   std::string secret_;
 };

@@ -53,6 +53,15 @@ TEST(CredentialsTest, AnyChangeInvalidatesAnIdentifier) {
   }
 }
 
+TEST(CredentialsTest, IdentifierHasItsTimeOfIssue) {
+  const auto get_time_ms = [] { return std::chrono::system_clock::now().time_since_epoch() / 1ms; };
+  const uint64_t start_time_ms = get_time_ms();
+  const std::string id = parse_credential(kAuthority.issue(CredentialKind::kTap, "acme"))->credential_id;
+  EXPECT_GE(get_issue_time_ms(id), start_time_ms);
+  EXPECT_LE(get_issue_time_ms(id), get_time_ms());
+  EXPECT_EQ(get_issue_time_ms("ffffffffffffffff"), 0);
+}
+
 TEST(CredentialsTest, RevokedCredentialIsRefused) {
   const std::string credential = kAuthority.issue(CredentialKind::kAdmin, "");
   EXPECT_THROW(kAuthority.verify(credential, {.revoked_credential_ids = {parse_credential(credential)->credential_id}}),
