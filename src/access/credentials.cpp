@@ -123,6 +123,9 @@ PeerIdentity CredentialAuthority::verify(std::string_view credential, const Clus
   if (std::ranges::binary_search(map.revoked_credential_ids, identity->credential_id)) {
     throw Error(ExitCode::kAccessDenied, fmt::format("credential {} is revoked", identity->credential_id));
   }
+  if (map.is_tenant_deleted(identity->tenant)) {
+    throw Error(ExitCode::kAccessDenied, fmt::format("tenant {} is deleted", identity->tenant));
+  }
   return *identity;
 }
 

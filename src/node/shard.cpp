@@ -56,7 +56,8 @@ Shard::Shard(ShardEnvironment environment, const NodeConfig& config, uint16_t in
 }
 
 void Shard::set_map(std::shared_ptr<const ClusterMap> map) {
-  const bool has_revocations = map->revoked_credential_ids != map_.get().revoked_credential_ids;
+  const bool has_revocations =
+      map->revoked_credential_ids != map_.get().revoked_credential_ids || map->tenants != map_.get().tenants;
   map_.update(std::move(map));
   if (has_revocations) {
     transport_.revalidate_credentials();

@@ -54,6 +54,16 @@ const PipelineSpec* ClusterMap::find_pipeline(uint32_t pipeline_version) const {
   return pipeline == pipelines.end() ? nullptr : &*pipeline;
 }
 
+const TenantInfo* ClusterMap::find_tenant(std::string_view name) const {
+  const auto tenant = std::ranges::lower_bound(tenants, name, {}, &TenantInfo::name);
+  return tenant == tenants.end() || tenant->name != name ? nullptr : &*tenant;
+}
+
+bool ClusterMap::is_tenant_deleted(std::string_view name) const {
+  const TenantInfo* tenant = find_tenant(name);
+  return tenant != nullptr && tenant->is_deleted();
+}
+
 bool ClusterMap::has_holders() const {
   const auto is_assigned = [](const std::vector<PartitionInfo>& partitions) {
     return !partitions.empty() && partitions.front().epoch > 0;

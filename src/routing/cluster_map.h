@@ -12,6 +12,7 @@
 #include "base/identifiers.h"
 #include "eagerpipe/serialization.h"
 #include "protocol/pipeline_spec.h"
+#include "routing/tenant_info.h"
 
 namespace eagerpipe {
 
@@ -219,6 +220,9 @@ struct ClusterMap {
   bool has_data = false;
   /// The wall time at which the map's clock, which a leader had set ahead, is right again (controller/map_clock.h).
   uint64_t clock_catch_up_time_us = 0;
+  /// Sorted by name. Only nodes get these two.
+  std::vector<TenantInfo> tenants;
+  ErasureProgress erasure;
 
   /// CRC-32C of tenant, a zero byte and name, modulo the partition count.
   PartitionId get_partition(std::string_view tenant, std::string_view stream_name) const;
@@ -226,6 +230,9 @@ struct ClusterMap {
   const Endpoint* find_endpoint(ShardId shard) const;
   /// Null if the map does not have that version.
   const PipelineSpec* find_pipeline(uint32_t pipeline_version) const;
+  /// Null unless the tenant has a quota or is deleted.
+  const TenantInfo* find_tenant(std::string_view name) const;
+  bool is_tenant_deleted(std::string_view name) const;
 
   /// Whether the partitions of any role are assigned.
   bool has_holders() const;

@@ -95,6 +95,8 @@ struct MapDelta {
   uint64_t ballot = 0;
   bool has_data = false;
   uint64_t clock_catch_up_time_us = 0;
+  VectorDelta<TenantInfo> tenants;
+  ErasureProgress erasure;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -127,6 +129,7 @@ struct MapDelta {
         serialize_appended(archive, partition.standbys, partition.is_appointed);
       }
     }
+    serialize_appended(archive, tenants, erasure);
   }
 
   struct Extensions {
@@ -191,6 +194,8 @@ std::shared_ptr<const ClusterMap> apply_delta(const ClusterMap& base, MapDelta d
   delta.consumers.apply_to(map->consumers);
   delta.revoked_credential_ids.apply_to(map->revoked_credential_ids);
   std::ranges::inplace_merge(map->revoked_credential_ids, std::ranges::is_sorted_until(map->revoked_credential_ids));
+  delta.tenants.apply_to(map->tenants);
+  map->erasure = delta.erasure;
   if (delta.has_lineage) {
     map->lineage = delta.lineage;
     map->ballot = delta.ballot;
@@ -247,6 +252,8 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const Pee
   if (audience.kind == CredentialKind::kNode) {
     fields.pipelines = {base.pipelines, map.pipelines};
     fields.revoked_credential_ids = create_sorted_delta(base.revoked_credential_ids, map.revoked_credential_ids);
+    fields.tenants = {base.tenants, map.tenants};
+    fields.erasure = map.erasure;
   }
   return encode_delta(fields);
 }

@@ -68,6 +68,13 @@ TEST(CredentialsTest, RevokedCredentialIsRefused) {
                Error);
 }
 
+TEST(CredentialsTest, CredentialsOfADeletedTenantAreRefused) {
+  const ClusterMap map{.tenants = {{.name = "acme", .deletion_version = 3}, {.name = "bolt", .quota = {1}}}};
+  EXPECT_THROW(kAuthority.verify(kAuthority.issue(CredentialKind::kTap, "acme"), map), Error);
+  EXPECT_NO_THROW(kAuthority.verify(kAuthority.issue(CredentialKind::kTap, "bolt"), map));
+  EXPECT_NO_THROW(kAuthority.verify(kAuthority.issue(CredentialKind::kAdmin, ""), map));
+}
+
 TEST(CredentialsTest, TapNeedsAValidTenant) {
   EXPECT_THROW(kAuthority.issue(CredentialKind::kTap, ""), Error);
   EXPECT_THROW(kAuthority.issue(CredentialKind::kTap, "a.b"), Error);

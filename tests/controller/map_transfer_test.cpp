@@ -40,6 +40,15 @@ TEST(MapTransferTest, HostLabelsAreTransferredAndEmptyOnesAreNotShared) {
   EXPECT_FALSE(nodes[0].shares_host_with(nodes[2]));
 }
 
+TEST(MapTransferTest, OnlyNodesGetTheTenants) {
+  ClusterMap map = make_map();
+  map.tenants = {{"acme", {1, 2, 3}}, {.name = "bolt", .deletion_version = 4}};
+  map.erasure = {4, 2};
+  EXPECT_EQ(*apply_map_update({}, encode_map_update({}, map)), map);
+  const PeerIdentity tap{.kind = CredentialKind::kTap, .tenant = "acme"};
+  EXPECT_TRUE(apply_map_update({}, encode_map_update({}, map, tap))->tenants.empty());
+}
+
 TEST(MapTransferTest, DamageIsDetected) {
   const ClusterMap map = make_map();
   const Bytes snapshot = encode_map_update({}, map);
