@@ -37,6 +37,7 @@ identifier by which other notes cite it.
 - [Carried checksums and zero-copy sends](zero-copy-sends.md)
 - [Reassembly on the ingress hosts](shared-hosts.md)
 - [TLS on links](tls.md)
+- [One port for customers](proxy.md)
 
 ## Logs and replication
 

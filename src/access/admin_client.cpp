@@ -40,6 +40,31 @@ ExitCode to_exit_code(int http_status) {
   }
 }
 
+/// One client for each way to `url`.
+std::vector<std::unique_ptr<httplib::ClientImpl>> create_http_clients(const ClientConfig& config,
+                                                                      const std::string& url) {
+  std::vector<std::unique_ptr<httplib::ClientImpl>> clients;
+  if (config.proxies.empty()) {
+    clients.push_back(create_http_client(url, {.authority = config.ca_file}));
+  }
+  for (const Address& proxy : config.proxies) {
+    for (const std::string& host : resolve_address(proxy).all_hosts) {
+      clients.push_back(create_proxied_http_client(url, {host, proxy.tcp_port}, config.ca_file));
+    }
+  }
+  return clients;
+}
+
+nlohmann::json parse_response(const httplib::Response& response, const std::string& url) {
+  auto body = nlohmann::json::parse(response.body, nullptr, false);
+  if (response.status != 200 || body.is_discarded()) {
+    throw Error(to_exit_code(response.status), body.contains("error")
+                                                   ? body["error"].get<std::string>()
+                                                   : fmt::format("{}: HTTP status {}", url, response.status));
+  }
+  return body;
+}
+
 ConsumerInfo parse_consumer(const nlohmann::json& consumer) {
   return {.id = consumer.at("id"),
           .name = consumer.at("name"),
@@ -61,30 +86,26 @@ nlohmann::json AdminClient::post_json(const std::string& admin_url, const std::s
 nlohmann::json AdminClient::send_request(const std::string& admin_url, const std::string& path,
                                          const nlohmann::json& arguments) const {
   const SigpipeBlocker sigpipe_blocker;
-  const auto client = create_http_client(admin_url, {.authority = config_.ca_file});
-  client->set_connection_timeout(timeout_);
-  client->set_read_timeout(timeout_);
-  client->set_write_timeout(timeout_);
   const bool has_admin_credential = config_.credentials.contains(CredentialKind::kAdmin);
-  client->set_bearer_token_auth(
-      config_.get_credential(has_admin_credential ? CredentialKind::kAdmin : CredentialKind::kConsumer));
-  const httplib::Result response =
-      arguments.is_null() ? client->Get(path) : client->Post(path, arguments.dump(), "application/json");
-  if (!response) {
-    const std::string message =
-        fmt::format("no answer from {}: {}", admin_url, describe_http_error(*client, response.error()));
-    if (response.error() == httplib::Error::Read) {
-      throw UnansweredRequest(ExitCode::kUnreachable, message);
+  std::string failure = "no name of `proxy` can be resolved";
+  for (const auto& client : create_http_clients(config_, admin_url)) {
+    client->set_connection_timeout(timeout_);
+    client->set_read_timeout(timeout_);
+    client->set_write_timeout(timeout_);
+    client->set_bearer_token_auth(
+        config_.get_credential(has_admin_credential ? CredentialKind::kAdmin : CredentialKind::kConsumer));
+    const httplib::Result response =
+        arguments.is_null() ? client->Get(path) : client->Post(path, arguments.dump(), "application/json");
+    if (response) {
+      return parse_response(*response, admin_url + path);
     }
-    throw Error(ExitCode::kUnreachable, message);
+    failure = describe_http_error(*client, response.error());
+    if (response.error() == httplib::Error::Read) {
+      throw UnansweredRequest(ExitCode::kUnreachable, fmt::format("no answer from {}: {}", admin_url, failure));
+    }
   }
-  auto body = nlohmann::json::parse(response->body, nullptr, false);
-  if (response->status != 200 || body.is_discarded()) {
-    throw Error(to_exit_code(response->status),
-                body.contains("error") ? body["error"].get<std::string>()
-                                       : fmt::format("{}{}: HTTP status {}", admin_url, path, response->status));
-  }
-  return body;
+  throw Error(ExitCode::kUnreachable, fmt::format("no answer from {}{}: {}", admin_url,
+                                                  config_.proxies.empty() ? "" : " behind the proxy", failure));
 }
 
 nlohmann::json AdminClient::call_controller(const std::string& name, const nlohmann::json& arguments,

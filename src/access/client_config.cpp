@@ -54,7 +54,12 @@ void check_congestion_control(const ConfigReader& reader, std::string_view key, 
 ClientConfig load_client_config(const std::filesystem::path& path) {
   ConfigReader reader(std::filesystem::is_directory(path) ? path / "client.toml" : path);
   ClientConfig config;
-  std::vector<Address> seeds;
+  if (reader.get_document()["proxy"].is_string()) {
+    reader.visit("proxy", config.proxies.emplace_back());
+  } else {
+    reader.visit("proxy", config.proxies);
+  }
+  std::vector<Address> seeds = config.proxies;
   reader.visit("seeds", seeds);
   if (seeds.empty()) {
     reader.reject("seeds", "at least one HOST:PORT");
@@ -65,6 +70,9 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
   reader.visit("controller_urls", config.controller_urls);
   reader.visit("node_urls", config.node_urls);
   reader.visit("ca_file", config.ca_file);
+  if (!config.proxies.empty() && config.ca_file.empty()) {
+    reader.reject("proxy", "it only with ca_file, because a proxy routes by the TLS server name");
+  }
   reader.visit("congestion_control", config.congestion_control);
   check_congestion_control(reader, "congestion_control", config.congestion_control);
   for (const CredentialKind kind :
@@ -85,10 +93,11 @@ std::string format_client_config(const ClientConfig& config) {
   for (const auto& [kind, credential] : config.credentials) {
     credentials.insert(get_name(kind), credential);
   }
-  toml::table document{{"seeds", to_toml_array(seeds)},
-                       {"controller_urls", to_toml_array(config.controller_urls)},
-                       {"node_urls", to_toml_array(config.node_urls)},
-                       {"credentials", credentials}};
+  toml::table document{
+      {config.proxies.empty() ? "seeds" : "proxy", to_toml_array(config.proxies.empty() ? seeds : config.proxies)},
+      {"controller_urls", to_toml_array(config.controller_urls)},
+      {"node_urls", to_toml_array(config.node_urls)},
+      {"credentials", credentials}};
   if (!config.ca_file.empty()) {
     document.insert("ca_file", config.ca_file.string());
   }

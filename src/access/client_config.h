@@ -16,6 +16,8 @@ class ConfigReader;
 struct ClientConfig {
   /// Shards that serve the map, for MapClient.
   std::vector<Endpoint> seeds;
+  /// If there are any, every connection goes to one of them, and `seeds` only tells clusters apart.
+  std::vector<Address> proxies;
   /// The controllers' admin URLs. A tap or consumer needs none.
   std::vector<std::string> controller_urls;
   /// Other nodes' admin URLs, through which `status` finds the cluster when no controller answers.

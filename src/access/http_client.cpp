@@ -3,10 +3,23 @@
 #include <fmt/format.h>
 #include <httplib.h>
 
+#include "access/proxy_names.h"
 #include "base/error.h"
 #include "config/config_reader.h"
 
 namespace eagerpipe {
+namespace {
+
+Address require_server_url(const std::string& url) {
+  const std::optional<Address> address = parse_server_url(url);
+  if (!address) {
+    throw Error(ExitCode::kBadConfiguration,
+                fmt::format("URL {:?} is invalid; expected http://HOST:PORT or https://HOST:PORT", url));
+  }
+  return *address;
+}
+
+}  // namespace
 
 std::optional<Address> parse_server_url(std::string_view url) {
   const bool has_tls = url.starts_with("https://");
@@ -23,17 +36,28 @@ std::optional<Address> parse_server_url(std::string_view url) {
 }
 
 std::unique_ptr<httplib::ClientImpl> create_http_client(const std::string& url, const TlsFiles& tls) {
-  const std::optional<Address> address = parse_server_url(url);
-  if (!address) {
-    throw Error(ExitCode::kBadConfiguration,
-                fmt::format("URL {:?} is invalid; expected http://HOST:PORT or https://HOST:PORT", url));
-  }
+  const Address address = require_server_url(url);
   std::unique_ptr<httplib::ClientImpl> client =
       url.starts_with("https://")
-          ? std::make_unique<httplib::SSLClient>(address->host, address->tcp_port, tls.certificate, tls.private_key)
-          : std::make_unique<httplib::ClientImpl>(address->host, address->tcp_port);
+          ? std::make_unique<httplib::SSLClient>(address.host, address.tcp_port, tls.certificate, tls.private_key)
+          : std::make_unique<httplib::ClientImpl>(address.host, address.tcp_port);
   client->set_ca_cert_path(tls.authority);
   client->set_tcp_nodelay(true);
+  return client;
+}
+
+std::unique_ptr<httplib::ClientImpl> create_proxied_http_client(const std::string& url, const Address& proxy,
+                                                                const std::filesystem::path& authority) {
+  const std::string server_name = get_proxy_server_name(require_server_url(url));
+  auto client = std::make_unique<httplib::SSLClient>(server_name, proxy.tcp_port);
+  client->set_hostname_addr_map({{server_name, proxy.host}});
+  client->set_tcp_nodelay(true);
+  // The library's verification demands `server_name` in the certificate, so OpenSSL verifies the chain instead.
+  client->enable_server_certificate_verification(false);
+  SSL_CTX_set_verify(client->ssl_context(), SSL_VERIFY_PEER, nullptr);
+  if (SSL_CTX_load_verify_file(client->ssl_context(), authority.c_str()) != 1) {
+    throw Error(ExitCode::kBadConfiguration, fmt::format("cannot load the TLS file {}", authority.string()));
+  }
   return client;
 }
 

@@ -5,6 +5,7 @@
 #include "access/admin_client.h"
 #include "access/credentials.h"
 #include "base/diagnostics.h"
+#include "cli/address_option.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cluster/cluster_init.h"
@@ -18,6 +19,7 @@ struct CredentialOptions {
   std::filesystem::path cluster;
   std::string kind;
   std::string tenant;
+  std::vector<Address> proxies;
   std::string id;
 };
 
@@ -28,6 +30,11 @@ void issue_credential(const CredentialOptions& options) {
   const std::string credential = authority.issue(kind, options.tenant);
   ClientConfig config = load_client_config(options.cluster);
   config.credentials = {{kind, credential}};
+  config.proxies = options.proxies;
+  if (!config.proxies.empty() && config.ca_file.empty()) {
+    throw Error(ExitCode::kBadConfiguration,
+                "--proxy needs a cluster with TLS, because a proxy routes by the server name");
+  }
   if (kind != CredentialKind::kAdmin) {
     config.node_urls.clear();
   }
@@ -65,6 +72,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       ->required()
       ->check(CLI::IsMember({"tap", "consumer", "analyst", "admin"}));
   issue->add_option("--tenant", options->tenant, "Required for all kinds but admin");
+  add_address_option(*issue, "--proxy", options->proxies, "The client connects only to these proxies");
   issue->footer("Example: eagerpipe credential issue --cluster /tmp/demo --kind tap --tenant acme > acme.toml");
   issue->callback([options] { issue_credential(*options); });
 

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "runtime/tls_network.h"
+#include "access/proxy_names.h"
+#include "access/proxy_network.h"
 
 namespace eagerpipe {
 namespace {
@@ -20,8 +21,11 @@ ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind 
       tls_network_(config.ca_file.empty()
                        ? nullptr
                        : std::make_unique<TlsNetwork>(loop_, tcp_network_, TlsFiles{.authority = config.ca_file})),
+      proxy_network_(config.proxies.empty() ? nullptr
+                                            : std::make_unique<ProxyNetwork>(
+                                                  loop_, *tls_network_, tcp_network_.get_resolver(), config.proxies)),
       pool_(kPoolBytes, false),
-      transport_(loop_, tls_network_ ? *tls_network_ : tcp_network_, pool_, {}, config.get_credential(kind)),
+      transport_(loop_, get_outermost_network(), pool_, {}, config.get_credential(kind)),
       shared_map_(shared_map),
       timeout_(timeout),
       start_time_(loop_.get_time()),
@@ -32,7 +36,8 @@ ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind 
     shared_map_timer_.start_periodic(kSharedMapInterval);
     return;
   }
-  map_client_.emplace(loop_, transport_, map_, config.seeds, [this](const LinkError& error) {
+  const std::vector<Endpoint> seeds = proxy_network_ ? list_proxy_seeds() : config.seeds;
+  map_client_.emplace(loop_, transport_, map_, seeds, [this](const LinkError& error) {
     last_error_ = error.message;
     if (error.is_refused) {
       fail(ExitCode::kAccessDenied, error.message);
@@ -43,6 +48,13 @@ ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind 
   if (timeout > 0s) {
     map_timeout_.start_after(std::min(timeout, kFirstContactTimeout));
   }
+}
+
+Network& ClusterConnection::get_outermost_network() {
+  if (proxy_network_) {
+    return *proxy_network_;
+  }
+  return tls_network_ ? static_cast<Network&>(*tls_network_) : tcp_network_;
 }
 
 void ClusterConnection::check_first_contact() {

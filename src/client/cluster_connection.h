@@ -12,6 +12,7 @@
 #include "routing/map_client.h"
 #include "runtime/epoll_loop.h"
 #include "runtime/tcp_network.h"
+#include "runtime/tls_network.h"
 
 namespace eagerpipe {
 
@@ -57,13 +58,15 @@ class ClusterConnection {
   std::string describe_missing_map() const;
 
  private:
+  Network& get_outermost_network();
   void check_first_contact();
   void read_shared_map();
 
   EpollLoop loop_;
   TcpNetwork tcp_network_;
-  /// Null without TLS.
-  std::unique_ptr<Network> tls_network_;
+  /// Null without TLS, and without a proxy.
+  std::unique_ptr<TlsNetwork> tls_network_;
+  std::unique_ptr<Network> proxy_network_;
   BufferPool pool_;
   Transport transport_;
   MapView map_;

@@ -136,6 +136,10 @@ PeerIdentity AdminServer::authenticate(const HttpRequestHead& head) {
 }
 
 HttpRoute AdminServer::find_route(const HttpRequestHead& head) {
+  if (head.is_proxied && !is_consumer_request(head.path)) {
+    throw Error(ExitCode::kAccessDenied,
+                "only a tenant's requests are served through the proxy; use a client file without `proxy`");
+  }
   if (const auto handler = head.method == "GET" ? find_public_handler(head) : nullptr) {
     return {.answer = [handler](const std::string& /*body*/) { return handler(); }};
   }

@@ -9,12 +9,14 @@
 #include <thread>
 #include <utility>
 
+#include <absl/strings/match.h>
 #include <boost/asio.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <fmt/core.h>
 
+#include "access/proxy_names.h"
 #include "base/error.h"
 #include "runtime/socket_address.h"
 
@@ -39,8 +41,23 @@ struct Connection {
 
   beast::tcp_stream stream;
   bool is_administrator = false;
+  bool is_proxied = false;
   std::atomic<bool> is_evicted = false;
 };
+
+/// The index under which a TLS session has its Connection.
+int get_connection_index() {
+  static const int index = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
+  return index;
+}
+
+/// Runs for each ClientHello. The proxy has routed by the first one, and a later one can have another name.
+int record_server_name(SSL* session, int* /*alert*/, void* /*argument*/) {
+  const char* const name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
+  static_cast<Connection*>(SSL_get_ex_data(session, get_connection_index()))->is_proxied |=
+      name != nullptr && absl::EndsWithIgnoreCase(name, std::string(kProxyNameSuffix));
+  return SSL_TLSEXT_ERR_OK;
+}
 
 /// Runs `function` on a thread of `pool`, unless the connection is closed by then.
 awaitable<void> run_blocking(asio::thread_pool& pool, const Connection& connection,
@@ -71,6 +88,10 @@ class HttpServer::Implementation {
     if (!tls.certificate.empty()) {
       tls_context_.emplace(asio::ssl::context::tls_server);
       SSL_CTX_set_min_proto_version(tls_context_->native_handle(), TLS1_2_VERSION);
+      // A resumed session would have the server name of its first connection.
+      SSL_CTX_set_session_cache_mode(tls_context_->native_handle(), SSL_SESS_CACHE_OFF);
+      SSL_CTX_set_options(tls_context_->native_handle(), SSL_OP_NO_TICKET);
+      SSL_CTX_set_tlsext_servername_callback(tls_context_->native_handle(), record_server_name);
       tls_context_->use_certificate_chain_file(tls.certificate);
       tls_context_->use_private_key_file(tls.private_key, asio::ssl::context::pem);
     }
@@ -130,6 +151,7 @@ class HttpServer::Implementation {
     stream.expires_after(kSocketTimeout);
     if (tls_context_) {
       asio::ssl::stream<beast::tcp_stream&> tls_stream(stream, *tls_context_);
+      SSL_set_ex_data(tls_stream.native_handle(), get_connection_index(), &connection);
       co_await tls_stream.async_handshake(asio::ssl::stream_base::server, use_awaitable);
       co_await serve_request(connection, tls_stream);
     } else {
@@ -172,7 +194,7 @@ class HttpServer::Implementation {
     const auto& request = parser.get();
     const HttpRequestHead head{request.method() == http::verb::head ? "GET" : std::string(request.method_string()),
                                request.target().substr(0, request.target().find('?')),
-                               request[http::field::authorization]};
+                               request[http::field::authorization], connection.is_proxied};
     HttpRoute route;
     const std::function<void()> find_route = [&] { route = find_route_(head); };
     co_await run_blocking(route_pool_, connection, find_route);

@@ -15,6 +15,8 @@ struct HttpRequestHead {
   /// Without the query.
   std::string path;
   std::string authorization;
+  /// A handshake had a server name by which a proxy routes.
+  bool is_proxied = false;
 };
 
 struct HttpResponse {

@@ -18,10 +18,15 @@ SocketAddress look_up_address(const Address& address, int flags) {
     return {.error = gai_strerror(status), .is_error_temporary = status == EAI_AGAIN};
   }
   SocketAddress result;
-  for (const addrinfo* entry = entries; entry != nullptr && result.get_family() != AF_INET; entry = entry->ai_next) {
-    if (entry == entries || entry->ai_family == AF_INET) {
-      result.size = entry->ai_addrlen;
-      std::memcpy(&result.storage, entry->ai_addr, result.size);
+  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+    SocketAddress candidate{.size = entry->ai_addrlen};
+    std::memcpy(&candidate.storage, entry->ai_addr, candidate.size);
+    if (entry == entries || (entry->ai_family == AF_INET && result.get_family() != AF_INET)) {
+      result.size = candidate.size;
+      result.storage = candidate.storage;
+    }
+    if ((flags & AI_NUMERICHOST) == 0) {
+      result.all_hosts.push_back(candidate.to_address().host);
     }
   }
   freeaddrinfo(entries);

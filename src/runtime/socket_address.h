@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include <sys/socket.h>
 
@@ -15,6 +16,8 @@ struct SocketAddress {
   const char* error = nullptr;
   /// The name service did not answer, so a later attempt may succeed.
   bool is_error_temporary = false;
+  /// From resolve_address: the numeric form of each address of the name.
+  std::vector<std::string> all_hosts;
 
   int get_family() const { return storage.ss_family; }
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }

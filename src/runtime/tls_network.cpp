@@ -46,6 +46,10 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
     inner_->set_handler(*this);
   }
 
+  void set_server_name(const std::string& name) {
+    EAGERPIPE_CHECK(SSL_set_tlsext_host_name(session_.get(), name.c_str()) == 1);
+  }
+
   size_t read(std::span<const MutableByteView> buffers) override {
     clear_error_queue();
     size_t total_size = 0;
@@ -255,6 +259,13 @@ std::unique_ptr<Listener> TlsNetwork::listen(size_t port_index, const Address& a
 std::unique_ptr<Socket> TlsNetwork::connect(size_t port_index, const Address& address) {
   return std::make_unique<TlsSocket>(loop_, context_.get(), inner_.connect(port_index, address), true,
                                      records_per_key_);
+}
+
+std::unique_ptr<Socket> TlsNetwork::connect_with_server_name(size_t port_index, const Address& address,
+                                                             const std::string& server_name) {
+  std::unique_ptr<Socket> socket = connect(port_index, address);
+  static_cast<TlsSocket&>(*socket).set_server_name(server_name);
+  return socket;
 }
 
 }  // namespace eagerpipe

@@ -34,6 +34,9 @@ class TlsNetwork final : public Network {
   size_t get_port_count() const override { return inner_.get_port_count(); }
   std::unique_ptr<Listener> listen(size_t port_index, const Address& address, AcceptHandler handler) override;
   std::unique_ptr<Socket> connect(size_t port_index, const Address& address) override;
+  /// Sends `server_name` in the handshake, for a proxy that routes by it.
+  std::unique_ptr<Socket> connect_with_server_name(size_t port_index, const Address& address,
+                                                   const std::string& server_name);
 
  private:
   EventLoop& loop_;

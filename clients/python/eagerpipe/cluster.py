@@ -2,6 +2,7 @@
 
 import os
 import random
+import socket
 import ssl
 import time
 import tomllib
@@ -28,6 +29,8 @@ _MAX_HINT_COUNT = 4096
 _TERMS_PER_EPOCH = 1024
 _MAP_FORMAT_VERSION = 1
 _ACTIVE, _LOST = 0, 2
+# A proxy routes these placeholders to ingress and sink shards.
+_PROXY_SEEDS = [("seed", number) for number in range(1, 9)]
 # A paused node or a dead port never answers. These bound the time for which it delays other attempts.
 _NEXT_ADDRESS_DELAY_S = 0.25
 _PRIMARY_CHECK_INTERVAL_S = 0.5
@@ -84,7 +87,12 @@ class Cluster:
         config = tomllib.loads(path.read_text("utf-8-sig"))
         self.timeout_s = timeout_s
         self._credentials: dict[str, str] = config["credentials"]
-        self._seeds = [(host.strip("[]"), int(port)) for host, port in (s.rsplit(":", 1) for s in config["seeds"])]
+        proxies = config.get("proxy", [])
+        self._proxies = [_parse_address(text) for text in ([proxies] if isinstance(proxies, str) else proxies)]
+        if self._proxies and "ca_file" not in config:
+            raise Error(f"{path}: proxy needs ca_file, because a proxy routes by the TLS server name")
+        self._preferred_proxy: Address | None = None
+        self._seeds = list(_PROXY_SEEDS) if self._proxies else [_parse_address(text) for text in config["seeds"]]
         # A credential is "ep1.KIND.TENANT.ID.SIGNATURE".
         tenant_credential = self._credentials.get("tap") or self._credentials.get("consumer")
         self.tenant = tenant_credential.split(".")[2] if tenant_credential else "default"
@@ -113,7 +121,16 @@ class Cluster:
 
     def _open_link(self, address: Address, service: Service, credential: str) -> Link:
         start_time = time.monotonic()
-        link = Link(address, service, credential, self._tls)
+        open_link = partial(Link, address, service, credential, self._tls)
+        if self._proxies:
+            # A failed proxy looks like a failed node, so each connection may try all of them.
+            proxies = sorted(
+                _shuffle(_resolve_addresses(self._proxies)), key=lambda item: item == self._preferred_proxy
+            )
+            link = _try_addresses(proxies, open_link, self._delay_extension_s)
+            self._preferred_proxy = link.proxy
+        else:
+            link = open_link()
         self._delay_extension_s = min(time.monotonic() - start_time, _MAX_DELAY_EXTENSION_S)
         return link
 
@@ -273,6 +290,22 @@ def _fetch_update(link: Link, known_version: int, timeout_s: float) -> bytes:
 
 def draw_retry_delay_s() -> float:
     return random.uniform(0.02, 0.2)
+
+
+def _parse_address(text: str) -> Address:
+    host, port = text.rsplit(":", 1)
+    return host.strip("[]"), int(port)
+
+
+def _resolve_addresses(addresses: Sequence[Address]) -> list[Address]:
+    """Returns all numeric addresses of the names that can be resolved."""
+    resolved: set[Address] = set()
+    for host, port in addresses:
+        with suppress(socket.gaierror):
+            resolved |= {(entry[4][0], port) for entry in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)}
+    if not resolved:
+        raise ConnectionError(f"cannot resolve {', '.join(host for host, _ in addresses)}")
+    return list(resolved)
 
 
 def _shuffle(addresses: Sequence[Address]) -> list[Address]:

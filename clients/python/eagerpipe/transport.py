@@ -1,5 +1,6 @@
 """A link of one connection, as in docs/transport.md."""
 
+import hashlib
 import secrets
 import select
 import socket
@@ -82,11 +83,25 @@ class Message(NamedTuple):
     body: bytes
 
 
+def get_proxy_server_name(destination: Address) -> str:
+    """The TLS server name by which a proxy routes a connection to `destination`."""
+    host, port = destination
+    return hashlib.sha256(f"{host}:{port}".encode()).hexdigest()[:16] + ".eagerpipe"
+
+
 class Link:
     """Has at most one channel in each direction. A failure that a retry may fix raises OSError."""
 
-    def __init__(self, address: Address, service: Service, credential: str, tls: ssl.SSLContext | None) -> None:
+    def __init__(
+        self,
+        address: Address,
+        service: Service,
+        credential: str,
+        tls: ssl.SSLContext | None,
+        proxy: Address | None = None,
+    ) -> None:
         self.address = address
+        self.proxy = proxy
         self.silence_timeout_s = SILENCE_TIMEOUT_S
         # It is called repeatedly during a silence, and can end the link by raising OSError.
         self.handle_silence: Callable[[], None] = lambda: None
@@ -105,13 +120,16 @@ class Link:
         self._has_checksums = tls is None
         # OpenSSL takes process-wide locks, so every call that may enter it is non-blocking and holds this.
         self._socket_lock = create_fork_lock()
-        self._socket = socket.create_connection(address, _HANDSHAKE_TIMEOUT_FACTOR * SILENCE_TIMEOUT_S)
+        self._socket = socket.create_connection(proxy or address, _HANDSHAKE_TIMEOUT_FACTOR * SILENCE_TIMEOUT_S)
         try:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             self._socket.setblocking(False)
             if tls:
+                server_name = get_proxy_server_name(address) if proxy else None
                 with self._socket_lock:
-                    self._socket = tls_socket = tls.wrap_socket(self._socket, do_handshake_on_connect=False)
+                    self._socket = tls_socket = tls.wrap_socket(
+                        self._socket, do_handshake_on_connect=False, server_hostname=server_name
+                    )
                 self._call_until_ready(tls_socket.do_handshake)
             self._shake_hands(service, credential)
         except BaseException:
