@@ -42,7 +42,7 @@ struct NodeHello {
   void serialize(Archive& archive) {
     archive(cluster_id, map_version, node, protocol_version);
     serialize_appended(archive, map_identity, was_listed);
-    serialize_appended(archive, node.host);
+    serialize_appended(archive, node.host, node.disk_loss_time_s);
   }
 };
 

@@ -105,7 +105,7 @@ void Controller::execute_request(std::string_view name, const nlohmann::json& ar
     return propose_pipeline(arguments, reply);
   }
   const uint64_t previous_version = draft_.version;
-  nlohmann::json body = edit_map(draft_, name, arguments, caller);
+  nlohmann::json body = edit_map(draft_, name, arguments, caller, loop_.get_wall_time_s());
   // An exporter's start edits nothing, and must not depend on the holders' ability to save newer maps.
   RequiredMap saved_map{.version = name == "create_consumer" ? body.at("id").get<uint64_t>() : 0};
   if (draft_.version > previous_version) {

@@ -136,13 +136,16 @@ json drain_node(ClusterMap& map, const std::string& name, bool is_cancelled) {
   return {{"map_version", ++map.version}, {"admin_url", node.admin_url}};
 }
 
-json remove_node(ClusterMap& map, const std::string& name) {
+json remove_node(ClusterMap& map, const std::string& name, int64_t wall_time_s) {
   NodeInfo& node = find_node(map, name);
   if (node.state == NodeState::kUp) {
     refuse("node {} is up; drain or stop it first", name);
   }
   if (const size_t count = map.count_copies(&node - map.nodes.data()); count > 0) {
     refuse("node {} still holds {} partitions", name, count);
+  }
+  if (node.role == kIngressRole && node.state == NodeState::kDown && !node.was_draining) {
+    node.disk_loss_time_s = wall_time_s;
   }
   node.state = NodeState::kRemoved;
   return {{"map_version", ++map.version}};
@@ -180,7 +183,8 @@ void require_administrator(const PeerIdentity& caller) {
   }
 }
 
-json edit_map(ClusterMap& map, std::string_view name, const json& arguments, const PeerIdentity& caller) {
+json edit_map(ClusterMap& map, std::string_view name, const json& arguments, const PeerIdentity& caller,
+              int64_t wall_time_s) {
   if (name == "create_consumer") {
     return create_consumer(map, arguments, caller);
   }
@@ -198,7 +202,7 @@ json edit_map(ClusterMap& map, std::string_view name, const json& arguments, con
     return drain_node(map, arguments.at("name"), arguments.value("cancel", false));
   }
   if (name == "remove_node") {
-    return remove_node(map, arguments.at("name"));
+    return remove_node(map, arguments.at("name"), wall_time_s);
   }
   if (name == "revoke_credential") {
     return revoke_credential(map, arguments.at("id"), caller);

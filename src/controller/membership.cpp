@@ -189,7 +189,11 @@ bool Membership::update_node_state(NodeInfo& node, const ClusterMap& map, bool i
     spdlog::info("node {} is up", node.name);
     const bool is_draining =
         member->heartbeat.is_drain_requested || (node.was_draining && member->node.incarnation == node.incarnation);
+    const bool may_have_had_data = map.has_data && member->node.incarnation != node.incarnation;
+    const int64_t disk_loss_time_s =
+        std::max(node.disk_loss_time_s, may_have_had_data ? member->node.disk_loss_time_s : 0);
     node = member->node;
+    node.disk_loss_time_s = disk_loss_time_s;
     node.state = is_draining ? NodeState::kDraining : NodeState::kUp;
     return true;
   }
@@ -219,6 +223,7 @@ bool Membership::update_nodes(ClusterMap& map, bool is_mass_failure_confirmed) c
       spdlog::info("node {} joins as {}", name, member.node.role);
       joining_nodes.push_back(member.node);
       joining_nodes.back().state = NodeState::kUp;
+      joining_nodes.back().disk_loss_time_s = 0;
     }
   }
   map.nodes.insert(map.nodes.end(), joining_nodes.begin(), joining_nodes.end());

@@ -167,6 +167,10 @@ NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeCo
   if (std::ranges::any_of(shards_, &Shard::had_unidentified_entries)) {
     verify_node_is_listed(config, *saved_map_.get());
   }
+  // The controller ignores this time for a node that is new to the cluster.
+  if (config.role == kIngressRole && saved_map_.get()->version == 0) {
+    node_.disk_loss_time_s = loop.get_wall_time_s();
+  }
   heartbeat_.reports.resize(config.has_log() ? shards_.size() : 0);
   heartbeat_.pipeline_usages.resize(config.role == kIngressRole ? shards_.size() : 0);
   send_map_to_shards();

@@ -5,15 +5,18 @@
 #include <set>
 
 #include <fmt/format.h>
+#include <nlohmann/json.hpp>
 
 #include "packets/capture_source.h"
 #include "packets/flow_search.h"
 #include "packets/lane_source.h"
+#include "packets/manifest.h"
 
 namespace eagerpipe {
 namespace {
 
 constexpr size_t kMaxNamedNodeCount = 3;
+constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 
 using Streams = std::map<StreamKey, ShardListings>;
 
@@ -36,10 +39,30 @@ class QueryRunner {
         report_.problems.push_back(fmt::format("node {} is unavailable: {}", name, failure.message));
       }
     }
+    check_lost_disks();
     return std::move(report_);
   }
 
  private:
+  /// A lost copy is not replaced, so two lost disks can take the end of a stream, or all of it, without a trace.
+  void check_lost_disks() {
+    std::vector<std::string_view> names;
+    std::multiset<int64_t, std::greater<>> times_s;
+    for (const NodeInfo& node : caller_.get_map().nodes) {
+      if (min_unlisted_time_ns_ && node.disk_loss_time_s > 0 &&
+          node.disk_loss_time_s >= *min_unlisted_time_ns_ / kNanosecondsPerSecond) {
+        names.push_back(node.name);
+        times_s.insert(node.disk_loss_time_s);
+      }
+    }
+    if (names.size() > 1) {
+      report_.problems.push_back(fmt::format(
+          "nodes {} have lost their disks, so packets from before {} may be missing", fmt::join(names, ", "),
+          format_packet_time(*std::next(times_s.begin()) * kNanosecondsPerSecond + kNanosecondsPerSecond)
+              .get<std::string>()));
+    }
+  }
+
   /// A chunk is stored on two nodes, so one failed node hides none unless the other one has lost its archive since.
   bool may_lack_unlisted_chunks() {
     const auto& failed_nodes = caller_.get_failed_nodes();
@@ -53,7 +76,7 @@ class QueryRunner {
       }
     }
     // A chunk is stored after its packets were captured.
-    const int64_t min_time_s = *min_unlisted_time_ns_ / 1'000'000'000;
+    const int64_t min_time_s = *min_unlisted_time_ns_ / kNanosecondsPerSecond;
     const bool has_later_start = std::ranges::any_of(replies, [&](ArchiveCaller::PendingReply& pending) {
       const std::optional<Bytes> reply = caller_.wait_for_reply(std::move(pending));
       const int64_t start_time_s = reply ? decode<GetStartTime::Reply>(*reply) : 0;

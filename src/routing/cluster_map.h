@@ -35,6 +35,9 @@ struct NodeInfo {
   std::string admin_url;
   /// It is down, and was draining before. The drain continues if the same incarnation returns.
   bool was_draining = false;
+  /// When an ingress node last started without its earlier data, or was removed without a drain, in seconds since 1970.
+  /// Its packet archive lacks what it had stored before. 0 if neither has happened.
+  int64_t disk_loss_time_s = 0;
 
   bool is_running() const { return state == NodeState::kUp || state == NodeState::kDraining; }
   bool shares_host_with(const NodeInfo& other) const { return !host.empty() && host == other.host; }
@@ -244,6 +247,8 @@ struct ClusterMap {
   NodeId find_incarnation(uint64_t incarnation) const;
   /// Whether enough other nodes of its role are up to take over all work of `node`.
   bool has_replacements(NodeId node) const;
+  /// Whether `partition` survives a failure: its primary and backup are complete, and every holder's process runs.
+  bool is_fully_replicated(const PartitionInfo& partition) const;
   /// The number of partitions that list `node` as a holder or a retired holder.
   size_t count_copies(NodeId node) const;
 

@@ -122,7 +122,7 @@ struct MapDelta {
     serialize_appended(archive, clock_catch_up_time_us);
     // An update of version 0.3.0 ends here.
     for (auto& [index, node] : nodes.changes) {
-      serialize_appended(archive, node.host);
+      serialize_appended(archive, node.host, node.disk_loss_time_s);
     }
     for (VectorDelta<PartitionInfo>* partitions : {&ingress_partitions, &sink_partitions}) {
       for (auto& [index, partition] : partitions->changes) {

@@ -15,7 +15,7 @@ TEST(MapLimitsTest, RevocationsUpToTheLimitAllHoldAfterTheMapIsLoadedAgain) {
   const auto format_id = [](uint64_t id) { return fmt::format("{:016x}", id); };
   ClusterMap map{.version = 1};
   const auto revoke = [&](uint64_t id) {
-    edit_map(map, "revoke_credential", {{"id", format_id(id)}}, {.kind = CredentialKind::kAdmin});
+    edit_map(map, "revoke_credential", {{"id", format_id(id)}}, {.kind = CredentialKind::kAdmin}, 0);
   };
   revoke(1);
   for (uint64_t id = 2; id < 200'000; ++id) {
@@ -39,7 +39,7 @@ TEST(MapLimitsTest, DeltaHasOnlyTheChangedRevocations) {
   }
   ClusterMap map = base;
   for (const uint64_t id : {30'000, 501, 1, 7001}) {
-    edit_map(map, "revoke_credential", {{"id", fmt::format("{:016x}", id)}}, {.kind = CredentialKind::kAdmin});
+    edit_map(map, "revoke_credential", {{"id", fmt::format("{:016x}", id)}}, {.kind = CredentialKind::kAdmin}, 0);
   }
   const Bytes delta = encode_map_update(base, map);
   EXPECT_LT(get_map_content_size(delta), 300);
@@ -53,7 +53,7 @@ TEST(ConsumerLimitTest, TenantsAtTheirLimitsLeaveConsumersForOthers) {
   ClusterMap map;
   const auto create_consumer = [&](CredentialKind kind, const std::string& tenant) {
     edit_map(map, "create_consumer", {{"name", std::to_string(map.consumers.size())}, {"tenant", tenant}},
-             {.kind = kind, .tenant = tenant});
+             {.kind = kind, .tenant = tenant}, 0);
   };
   for (size_t tenant = 0; tenant < 20; ++tenant) {
     EXPECT_THROW(

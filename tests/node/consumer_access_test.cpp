@@ -22,7 +22,7 @@ const PeerIdentity kAdministratorReader{CredentialKind::kConsumer, std::string(k
 std::string try_edit(ClusterMap& map, std::string_view name, const nlohmann::json& arguments,
                      const PeerIdentity& caller) {
   try {
-    edit_map(map, name, arguments, caller);
+    edit_map(map, name, arguments, caller, 0);
     return "";
   } catch (const Error& error) {
     return error.what();
@@ -38,7 +38,7 @@ TEST(ConsumerOwnerTest, NameOfAnotherTenantOrOwnerIsInUse) {
   EXPECT_THAT(try_edit(map, "create_consumer", {{"name", "archive"}, {"tenant", "globex"}}, kGlobexReader),
               testing::AllOf(HasSubstr("in use"), testing::Not(HasSubstr("acme"))));
   EXPECT_THAT(try_edit(map, "delete_consumer", acme_archive, kGlobexReader), HasSubstr("there is no consumer"));
-  EXPECT_TRUE(edit_map(map, "list_consumers", {}, kGlobexReader).empty());
+  EXPECT_TRUE(edit_map(map, "list_consumers", {}, kGlobexReader, 0).empty());
   EXPECT_THAT(map.consumers, ElementsAre(ConsumerInfo{1, "archive", "acme", true}));
 }
 

@@ -146,23 +146,24 @@ def test_node_that_is_down_may_have_the_only_copy(start_cluster: Callable[..., C
     assert answer.exit_code == ExitCode.UNAVAILABLE and last_name in answer.manifest["problems"][0]
 
 
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="no archive knows of the lost streams")
 def test_answer_is_incomplete_after_every_archive_is_lost(
     start_cluster: Callable[..., Cluster], captures: list[Path]
 ) -> None:
-    """It passes if a backfill happens to copy the unreleased end of a stream, which then shows the loss."""
     cluster = start_cluster(create_config())
+    names = list_names(cluster, "ingress")
     cluster.run("send", "--chunk-bytes", 50_000, *captures)
     cluster.read_results(STREAM_COUNT)
-    for name in list_names(cluster, "ingress"):
-        cluster.wait_until_healthy()
+    for name in names:
         cluster.kill(name, lose_disk=True)
         cluster.up()
-    cluster.wait_until_healthy()
-    answer = query_packets(cluster)
-    assert answer.records != list_all_records(captures)
-    if answer.exit_code != ExitCode.UNAVAILABLE:
-        pytest.fail("the answer lacks packets and claims to be complete")
+        cluster.wait_until_healthy()
+        answer = query_packets(cluster)
+        if name == names[0]:
+            assert (answer.exit_code, answer.records) == (0, list_all_records(captures))
+        else:
+            assert answer.exit_code == ExitCode.UNAVAILABLE
+            assert name in answer.manifest["problems"][-1] and "lost their disks" in answer.manifest["problems"][-1]
+    assert query_packets(cluster, "--since", "2100-01-01T00:00:00").manifest["problems"] == []
 
 
 def test_second_send_of_lanes_keeps_their_packets(start_cluster: Callable[..., Cluster], captures: list[Path]) -> None:
