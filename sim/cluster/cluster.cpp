@@ -213,13 +213,8 @@ bool Cluster::is_fully_replicated(std::string_view role) const {
       return false;
     }
   }
-  const auto is_complete = [&](const Holder& holder) {
-    return holder.state == HolderState::kComplete && holder.incarnation == map.nodes[holder.shard.node].incarnation;
-  };
-  return std::ranges::all_of(get_partitions(map, role), [&](const PartitionInfo& partition) {
-    return partition.state == PartitionState::kActive &&
-           std::ranges::all_of(std::span(partition.holders).first(2), is_complete);
-  });
+  return std::ranges::all_of(get_partitions(map, role),
+                             [&](const PartitionInfo& partition) { return map.is_fully_replicated(partition); });
 }
 
 std::string Cluster::describe_state() {

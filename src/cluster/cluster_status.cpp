@@ -316,6 +316,10 @@ class HealthChecker {
     if (const std::string error = status.value("archive", json::object()).value("error", ""); !error.empty()) {
       report(ExitCode::kDegraded, "the packet archive of node {} fails: {}", name, error);
     }
+    // The map does not show whether a standby has been repaired.
+    if (const double count = sum_node_shards(status, "log", "damaged_partition_count"); count > 0) {
+      report(ExitCode::kDegraded, "node {} has not yet repaired its damaged copies of {} partitions", name, count);
+    }
     std::set<json> reported_limits;
     for (const json& shard : status["shards"]) {
       for (const json& limit : shard["transport"].value("reached_limits", json())) {

@@ -96,19 +96,23 @@ Doubts collect_doubts(const RoleView& view, const PartitionInfo& partition, std:
   return doubts;
 }
 
-/// A usable copy that lacks only the end of the latest copy's tail may fetch far less than that copy would. The one
-/// that already restores continues, and otherwise the one with the fewest absent payloads is chosen.
+/// A gapless copy that lacks only the end of the latest copy's tail, or a few corrupt payloads, may fetch far less than
+/// that copy would. The one that already restores continues, and otherwise the one that lacks the fewest is chosen.
 const ReportedCopy& choose_base(const RoleView& view, const PartitionInfo& partition, const ReportedCopy& latest,
                                 std::span<const ReportedCopy> copies, uint64_t committed_index) {
   if (can_lead(*latest.position)) {
     return latest;
   }
   const auto get_cost = [&](const ReportedCopy& copy) {
-    return std::pair(!is_restorer(partition, copy.shard), copy.position->absent_entry_count);
+    return std::pair(!is_restorer(partition, copy.shard),
+                     copy.position->absent_entry_count + copy.position->corrupt_entry_count);
+  };
+  const auto is_gapless = [](const CopyPosition& position) {
+    return position.state == CopyState::kUsable || (position.corrupt_entry_count > 0 && position.gap.is_empty());
   };
   const ReportedCopy* base = nullptr;
   for (const ReportedCopy& copy : copies) {
-    if (copy.position != nullptr && copy.position->state == CopyState::kUsable && !has_disk_error(view, copy) &&
+    if (copy.position != nullptr && is_gapless(*copy.position) && !has_disk_error(view, copy) &&
         copy.position->epoch == latest.position->epoch &&
         copy.position->last_index >= std::max(committed_index, latest.position->gap.last_index) &&
         (base == nullptr || get_cost(copy) < get_cost(*base))) {

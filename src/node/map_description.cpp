@@ -68,7 +68,7 @@ json summarize_partitions(const ClusterMap& map, const std::vector<PartitionInfo
     if (const std::string reason = explain_unavailability(map, partition); !reason.empty()) {
       ++reason_counts[reason];
       ++unavailable_count;
-    } else if (std::ranges::count(partition.holders, HolderState::kComplete, &Holder::state) < 2) {
+    } else if (!map.is_fully_replicated(partition)) {
       ++under_replicated_count;
     }
     moving_count += partition.holders.size() > 2 ? 1 : 0;

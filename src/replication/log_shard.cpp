@@ -134,6 +134,7 @@ class MappedLogShard final : public LogShard {
     size_t stalled_count = 0;
     size_t copy_count = 0;
     size_t incomplete_count = 0;
+    size_t damaged_count = 0;
     size_t entry_count = 0;
     size_t absent_count = 0;
     for (const PartitionId partition : own_partitions_) {
@@ -146,6 +147,8 @@ class MappedLogShard final : public LogShard {
       }
       copy_count += copy.header != CopyHeader{} ? 1 : 0;
       incomplete_count += copy.has_holes() ? 1 : 0;
+      const bool is_holder = get_assignments()[partition].find_holder(context_->id) != nullptr;
+      damaged_count += is_holder && copy.header.gap.is_unbounded() ? 1 : 0;
       entry_count += copy.get_entry_count();
       absent_count += copy.get_absent_count();
     }
@@ -171,6 +174,7 @@ class MappedLogShard final : public LogShard {
             {"primary_partition_count", acquired_count},
             {"stalled_partition_count", stalled_count},
             {"incomplete_partition_count", incomplete_count},
+            {"damaged_partition_count", damaged_count},
             {"disk_error", describe_disk_error()}};
   }
 

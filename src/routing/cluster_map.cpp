@@ -84,6 +84,15 @@ bool ClusterMap::has_replacements(NodeId node) const {
   return count >= (role == kIngressRole || role == kSinkRole ? 2 : 1);
 }
 
+bool ClusterMap::is_fully_replicated(const PartitionInfo& partition) const {
+  // A standby that has restarted may have lost acknowledged entries, so it uses the failure budget like a full holder.
+  return partition.state == PartitionState::kActive && partition.has_complete_backup() &&
+         partition.holders[0].state == HolderState::kComplete &&
+         std::ranges::all_of(partition.list_holders(), [this](const Holder& holder) {
+           return is_incarnation_running(holder.shard.node, holder.incarnation);
+         });
+}
+
 size_t ClusterMap::count_copies(NodeId node) const {
   size_t count = 0;
   for (const auto* partitions : {&ingress_partitions, &sink_partitions}) {

@@ -61,6 +61,7 @@ class LogCluster {
 
   const PartitionInfo& get_assignment(PartitionId partition) const { return map_.ingress_partitions[partition]; }
   NodeInfo& get_node_info(NodeId node) { return map_.nodes[node]; }
+  const ClusterMap& get_map() const { return map_; }
   Holder make_holder(NodeId node, HolderState state = HolderState::kComplete) const;
   /// Starts a new epoch, which the nodes learn of with publish_map. It appoints a primary that is new.
   void assign(PartitionId partition, Holders holders, PartitionState state = PartitionState::kActive);

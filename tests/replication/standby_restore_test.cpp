@@ -127,13 +127,45 @@ TEST_F(StandbyRestoreTest, DamagedStandbyOfAnEarlierTermDoesNotPreventATruncatio
   EXPECT_TRUE(wait_until_acquired());
 }
 
-TEST_F(StandbyRestoreTest, KnownIssueDamageOfAStandbyThatTheMapOmitsIsNoSecondFailure) {
+TEST_F(StandbyRestoreTest, DamagedStandbyUsesTheFailureBudgetUntilItIsRepaired) {
+  const auto count_damaged_partitions = [&] {
+    return cluster_.get_process(kStandby).log->get_status()["damaged_partition_count"].get<size_t>();
+  };
   damage_standby();
-  restart_with_missing_segment(kPrimary);
+  EXPECT_GT(count_damaged_partitions(), 0U);
   set_partitioned(kPrimary, kStandby, false);
+  ASSERT_TRUE(cluster_.run_controller_until([&] { return count_damaged_partitions() == 0; }));
+  restart_with_missing_segment(kPrimary);
   restart_node(kStandby);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_until_acquired()), "acquired");
-  EXPECT_TRUE(is_lost());
+  EXPECT_TRUE(wait_until_acquired());
+}
+
+TEST_F(StandbyRestoreTest, RestartedStandbyUsesTheFailureBudgetUntilTheMapListsIt) {
+  const auto is_fully_replicated = [&] { return cluster_.get_map().is_fully_replicated(cluster_.get_assignment(0)); };
+  commit_entries(0, kEntryCount);
+  ASSERT_TRUE(cluster_.run_controller_until(is_fully_replicated));
+  restart_with_empty_disk(kStandby);
+  EXPECT_FALSE(is_fully_replicated());
+  ASSERT_TRUE(cluster_.run_controller_until(is_fully_replicated));
+  restart_with_empty_disk(kBackup);
+  EXPECT_TRUE(cluster_.run_controller_until(is_fully_replicated));
+  EXPECT_TRUE(wait_until_acquired());
+}
+
+TEST_F(StandbyRestoreTest, CopiesWithCorruptPayloadsRestoreIfTheStandbyLacksSpace) {
+  const uint64_t first_seed = model_.next_seed;
+  commit_entries(0, kEntryCount);
+  fill_standby();
+  ASSERT_TRUE(cluster_.damage_payload(kPrimary, first_seed + kEntryCount - 3));
+  ASSERT_TRUE(cluster_.damage_payload(kBackup, first_seed + kEntryCount - 4));
+  for (const NodeId node : {kPrimary, kBackup, kStandby}) {
+    restart_node(node);
+  }
+  // The role finds the damage when it reads the entries.
+  cluster_.run_controller_until([] { return false; }, 10s);
+  ASSERT_TRUE(wait_until_acquired());
+  EXPECT_GE(cluster_.get_process(get_primary(0)).log->get_status()["entry_count"], kEntryCount);
+  EXPECT_EQ(cluster_.get_process(get_primary(0)).log->get_status()["incomplete_partition_count"], 0);
 }
 
 TEST_F(StandbyRestoreTest, StandbyThatIsDamagedAfterItsAcknowledgmentIsASecondFailure) {
