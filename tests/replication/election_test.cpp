@@ -48,16 +48,6 @@ class ElectionTest : public testing::Test {
     }
   }
 
-  /// Keeps the partition on a primary whose ports a test makes slow.
-  void disable_handovers() {
-    cluster_.routing.has_handovers = false;
-    cluster_.stop_node(kPrimary, false);
-    cluster_.start_node(kPrimary);
-    cluster_.assign(0, {cluster_.make_holder(kPrimary), cluster_.make_holder(kBackup)});
-    cluster_.publish_map();
-    ASSERT_TRUE(cluster_.wait_until_fully_replicated());
-  }
-
   void lose_disk(NodeId node) {
     cluster_.stop_node(node, true);
     cluster_.get_image(node) = {};
@@ -179,9 +169,14 @@ TEST_F(ElectionTest, DeposedPrimaryCommitsAndProvesNothingAndThenReclaimsThePart
   set_isolated(kPrimary, false);
   ASSERT_TRUE(simulation_.run_until([this] { return !is_leading(kPrimary); }, 5s));
   EXPECT_LT(cluster_.get_client(kPrimary).get_proof_time(), request_time);
-  ASSERT_TRUE(wait_until_leading(kPrimary, 7s));
+  // The controller has 5 s to adopt the election, during which the winner commits without delay.
+  for (int round = 0; round < 8; ++round) {
+    simulation_.run_for(500ms);
+    ASSERT_TRUE(commit_entries(kBackup, 1, 50ms, {0, 100}));
+  }
+  ASSERT_TRUE(wait_until_leading(kPrimary, 1500ms));
   EXPECT_FALSE(is_leading(kBackup));
-  EXPECT_EQ(get_counter(kPrimary, "entry_count"), 2U);
+  EXPECT_EQ(get_counter(kPrimary, "entry_count"), 10U);
 }
 
 TEST_F(ElectionTest, CandidateAwaitsNoEntryFromAVoterWhoseDiskHasStalled) {
@@ -376,57 +371,88 @@ TEST_F(ElectionTest, BackupResumesAfterItsSessionHasEndedAtACorruptEntry) {
   EXPECT_EQ(get_counter(kBackup, "entry_count"), 1U);
 }
 
-TEST_F(ElectionTest, SubstitutionEndsWhileThePrimarysPortsCannotCarryTwoCopies) {
-  disable_handovers();
+/// The parameter is `routing.handovers`. With it, the partition can leave the node whose ports a test makes slow.
+class SubstitutionTest : public ElectionTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    cluster_.routing.has_handovers = GetParam();
+    cluster_.stop_node(kPrimary, false);
+    cluster_.start_node(kPrimary);
+    cluster_.assign(0, {cluster_.make_holder(kPrimary), cluster_.make_holder(kBackup)});
+    cluster_.publish_map();
+    ASSERT_TRUE(cluster_.wait_until_fully_replicated());
+  }
+
+  /// Calls `write_entry` for the primary every 20 ms, and returns the bytes that have committed.
+  uint64_t run_load(Duration duration, absl::FunctionRef<void(LogClient&)> write_entry) {
+    const uint64_t committed_bytes = model_.committed_bytes;
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 20ms) {
+      for (const NodeId node : {kPrimary, kBackup, kStandby}) {
+        if (is_leading(node)) {
+          write_entry(cluster_.get_client(node));
+        }
+      }
+      simulation_.run_for(20ms);
+    }
+    return model_.committed_bytes - committed_bytes;
+  }
+
+  /// The follower that lacks the fewest payloads.
+  NodeId find_backup() {
+    return std::ranges::min({kPrimary, kBackup, kStandby}, {}, [this](NodeId node) {
+      return std::pair(is_leading(node), get_counter(node, "absent_payload_count"));
+    });
+  }
+
+  uint64_t sum_counters(const char* name) {
+    return get_counter(kPrimary, name) + get_counter(kBackup, name) + get_counter(kStandby, name);
+  }
+};
+
+TEST_P(SubstitutionTest, EndsWhileThePrimarysPortsCannotCarryTwoCopies) {
   for (const size_t port : {0, 1}) {
     simulation_.get_fabric().set_port(LogCluster::get_host_name(kPrimary), port, {.rate_mbit_s = 4});
   }
   // The load is 70% of the ports' rate. Each entry is released within 3 s.
   size_t entry_count = 0;
-  const auto run_load = [&](Duration duration) {
-    const uint64_t committed_bytes = model_.committed_bytes;
-    for (Duration elapsed = 0s; elapsed < duration; elapsed += 20ms) {
-      if (cluster_.get_client(kPrimary).get_writer_count() < 10) {
-        const bool is_release = entry_count % 50 == 0;
-        cluster_.get_client(kPrimary).write_entry(
-            0, {entry_count / 50 % 3, 14'000,
-                is_release ? EntryPlan::Releases::kEarlierEntries : EntryPlan::Releases::kNothing});
-        ++entry_count;
-      }
-      simulation_.run_for(20ms);
+  const auto write_entry = [&](LogClient& client) {
+    if (client.get_writer_count() < 10) {
+      const bool is_release = entry_count % 50 == 0;
+      client.write_entry(0, {entry_count / 50 % 3, 14'000,
+                             is_release ? EntryPlan::Releases::kEarlierEntries : EntryPlan::Releases::kNothing});
+      ++entry_count;
     }
-    return model_.committed_bytes - committed_bytes;
   };
-  const uint64_t initial_bytes = run_load(10s);
-  cluster_.get_process(kBackup).process.pause();
-  run_load(800ms);
-  cluster_.get_process(kBackup).process.resume();
-  ASSERT_EQ(get_counter(kPrimary, "substitution_count"), 1U);
-  run_load(30s);
-  EXPECT_GT(run_load(10s), initial_bytes / 10 * 9);
-  EXPECT_GT(get_counter(kBackup, "absent_payload_count") + get_counter(kStandby, "absent_payload_count"), 0U);
+  const uint64_t initial_bytes = run_load(10s, write_entry);
+  SimulatedProcess& backup = cluster_.get_process(find_backup()).process;
+  backup.pause();
+  run_load(800ms, write_entry);
+  backup.resume();
+  ASSERT_EQ(sum_counters("substitution_count"), 1U);
+  run_load(30s, write_entry);
+  EXPECT_GT(run_load(10s, write_entry), initial_bytes / 10 * 9);
+  EXPECT_GT(sum_counters("absent_payload_count"), 0U);
 }
 
-TEST_F(ElectionTest, SubstitutionStartsAndEndsOnLinksWithALongRoundTrip) {
-  disable_handovers();
+TEST_P(SubstitutionTest, StartsAndEndsOnLinksWithALongRoundTrip) {
   for (const size_t port : {0, 1}) {
     simulation_.get_fabric().set_port(LogCluster::get_host_name(kPrimary), port, {.delay = 60ms});
   }
-  const auto run_load = [&](Duration duration) {
-    for (Duration elapsed = 0s; elapsed < duration; elapsed += 20ms) {
-      cluster_.get_client(kPrimary).write_entry(0, {0, 1000, EntryPlan::Releases::kEarlierEntries});
-      simulation_.run_for(20ms);
-    }
+  const auto write_entry = [](LogClient& client) {
+    client.write_entry(0, {0, 1000, EntryPlan::Releases::kEarlierEntries});
   };
-  run_load(10s);
-  ASSERT_EQ(get_counter(kPrimary, "substitution_count"), 0U);
-  cluster_.get_process(kBackup).process.pause();
-  run_load(2s);
-  cluster_.get_process(kBackup).process.resume();
-  run_load(30s);
-  ASSERT_EQ(get_counter(kPrimary, "substitution_count"), 1U);
-  EXPECT_GT(get_counter(kStandby, "absent_payload_count"), 0U);
+  run_load(10s, write_entry);
+  ASSERT_EQ(sum_counters("substitution_count"), 0U);
+  SimulatedProcess& backup = cluster_.get_process(find_backup()).process;
+  backup.pause();
+  run_load(2s, write_entry);
+  backup.resume();
+  run_load(30s, write_entry);
+  ASSERT_EQ(sum_counters("substitution_count"), 1U);
+  EXPECT_GT(sum_counters("absent_payload_count"), 0U);
 }
+
+INSTANTIATE_TEST_SUITE_P(Handovers, SubstitutionTest, testing::Bool());
 
 }  // namespace
 }  // namespace eagerpipe

@@ -7,6 +7,7 @@ import select
 import signal
 import struct
 import subprocess
+import sys
 import threading
 import time
 from collections import deque
@@ -68,31 +69,36 @@ def create_uplink(cluster_thread_id: int) -> None:
     )
 
 
-def has_tap_reconnected(cluster: Cluster, tap_count: int, duration_s: float) -> bool:
-    """The taps send until the first one has opened its stream again."""
+def has_tap_lost_link(cluster: Cluster, tap_count: int, duration_s: float, cause: type[Exception]) -> bool:
+    """The taps send until an error of type `cause` has ended the link of one."""
     records = build_records(make_names("query", 300))
-    reconnect = threading.Event()
+    link_loss = threading.Event()
     end_time = time.monotonic() + duration_s
 
+    class ObservedTap(eagerpipe.Tap):
+        def disconnect(self) -> None:
+            if isinstance(sys.exc_info()[1], cause) and self._is_opened:
+                link_loss.set()
+            super().disconnect()
+
     def send_stream(name: str) -> None:
-        with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), name) as tap:
+        with ObservedTap(eagerpipe.Cluster(cluster.directory), name) as tap:
             tap.send_chunk(PCAP_HEADER)
-            first_link = tap._link
-            while not reconnect.is_set() and time.monotonic() < end_time:
+            while not link_loss.is_set() and time.monotonic() < end_time:
                 tap.send_chunk(records)
-                if tap._link is not first_link:
-                    reconnect.set()
 
     with ThreadPoolExecutor(tap_count) as executor:
         list(executor.map(send_stream, make_names("tap", tap_count)))
-    return reconnect.is_set()
+    return link_loss.is_set()
 
 
-def check_taps_keep_links(cluster_thread_id: int, cluster: Cluster, tap_count: int, duration_s: float) -> None:
+def check_taps_keep_links(
+    cluster_thread_id: int, cluster: Cluster, tap_count: int, duration_s: float, cause: type[Exception]
+) -> None:
     with ThreadPoolExecutor(1) as uplink_thread:
         uplink_thread.submit(create_uplink, cluster_thread_id).result()
         configure_interface("downlink", "10.0.0.1")
-        if uplink_thread.submit(has_tap_reconnected, cluster, tap_count, duration_s).result():
+        if uplink_thread.submit(has_tap_lost_link, cluster, tap_count, duration_s, cause).result():
             pytest.fail("a tap has lost its link")
 
 
@@ -101,15 +107,13 @@ LINKS_TIME_OUT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, re
 
 @pytest.mark.parametrize(("tap_count", "duration_s"), [(1, 5), pytest.param(20, 90, marks=LINKS_TIME_OUT)])
 def test_links_that_share_a_short_queue_do_not_time_out(cluster_thread_id, start_cluster, tap_count, duration_s):
-    # A handover also replaces a tap's link, and would be mistaken for a timeout.
-    cluster = start_cluster(SMALL_CLUSTER + "[routing]\nhandovers = false\n")
-    check_taps_keep_links(cluster_thread_id, cluster, tap_count, duration_s)
+    check_taps_keep_links(cluster_thread_id, start_cluster(SMALL_CLUSTER), tap_count, duration_s, TimeoutError)
 
 
 @pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="no holder measures the tap's other paths")
 def test_tap_that_fills_its_own_uplink_keeps_its_primary(cluster_thread_id, start_cluster):
     """On a busy machine, the handover can come after the test has ended."""
-    check_taps_keep_links(cluster_thread_id, start_cluster(SMALL_CLUSTER), tap_count=1, duration_s=5)
+    check_taps_keep_links(cluster_thread_id, start_cluster(SMALL_CLUSTER), tap_count=1, duration_s=5, cause=OSError)
 
 
 @contextmanager

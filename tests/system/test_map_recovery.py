@@ -1,5 +1,6 @@
 """The map after etcd has lost it, and `cluster recover`."""
 
+import re
 import signal
 from pathlib import Path
 
@@ -100,6 +101,37 @@ def test_two_maps_with_data_are_reported_and_each_can_be_continued(cluster_with_
         wipe_disks(cluster, list_names(cluster, "etcd", "controller"))
         cluster.up()
         check_results(cluster, capture, stream_name)
+
+
+def test_map_that_was_abandoned_before_its_data_was_known_returns_whole(cluster_with_second_map, capture):
+    cluster = cluster_with_second_map
+    names = list_data_node_names(cluster)
+    # No controller hears of the second map's data, so the first map replaces it.
+    cluster.kill("controller-0")
+    send_stream(cluster, capture, "second")
+    cluster.kill(*names)
+    swap_disks(cluster, names)
+    cluster.up()
+    check_results(cluster, capture, "first")
+
+    cluster.kill(*names)
+    swap_disks(cluster, names)
+    processes = [start_node(cluster, name) for name in names]
+    joined_names = set(names)
+
+    def are_all_nodes_named_or_joined() -> bool:
+        status = cluster.run("status", check=False).stdout
+        match = re.search("the data of (.*) belongs to another cluster map", status)
+        joined_names.difference_update(match[1].split(", ") if match else ())
+        return bool(match) and all(get_map_entry(cluster, name)["state"] == "up" for name in joined_names)
+
+    # The nodes without entries join the first map.
+    wait_until(are_all_nodes_named_or_joined, "status names every node that is refused")
+    stop_processes(processes)
+    cluster.down()
+    wipe_disks(cluster, [*list_names(cluster, "etcd", "controller"), *joined_names])
+    cluster.up()
+    check_results(cluster, capture, "second")
 
 
 def test_recover_without_a_running_sink_fails_and_leaves_the_copies(start_cluster, capture):
