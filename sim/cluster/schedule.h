@@ -203,7 +203,9 @@ struct Schedule {
   size_t zone_count = 0;
 };
 
-/// Without `profile`, the seed determines that too.
+/// A schedule has 2 controllers, 3 or 4 ingress and sink nodes, and 1 to 3 stages of 2 or 3 nodes. Some have zones, or
+/// two or four holders. Half of its chunks are due just before a fault. Reads and writes are short at random, and
+/// processes are preempted. Without `profile`, the seed determines that too.
 Schedule generate_schedule(uint64_t seed, std::optional<Profile> profile = std::nullopt);
 /// In the order of Profile.
 std::vector<std::string> list_profile_names();

@@ -1,3 +1,9 @@
+// Runs a scenario of eagerpipe-bench in virtual time.
+//
+// The synthetic stages take their declared cost. Other CPU time is 30 us per wake-up, 2 us per loop iteration, and 6 us
+// plus 0.3 ns per byte for each socket call and log write. Ports have their rate and delay, and connections take turns
+// in segments of 64 KiB; clients' ports have no limit. A synced write takes 0.5 to 2 ms. A request to etcd takes up to
+// 20 ms, and no member fails. A node that `kill_node` restarts needs an empty disk.
 #pragma once
 
 #include <spdlog/common.h>
