@@ -70,6 +70,7 @@ identifier by which other notes cite it.
 - [Gray failures that last](gray-failures.md)
 - [Validating and pruning pipeline versions](pipeline-versions.md)
 - [Revoking credentials](revoking-credentials.md)
+- [Rotating the cluster secret](secret-rotation.md)
 
 ## Routes and load control
 

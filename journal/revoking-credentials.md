@@ -12,7 +12,7 @@ exited 0 while the real credential stayed valid.
 | Check digits: 8 digits of an HMAC under the cluster secret follow the 16 random ones | Chosen. It needs no state, and also detects another cluster's identifier. |
 
 A list of credentials can therefore be purely informational. `credential issue` always runs in the cluster's directory, so it can keep the list there,
-and an incomplete list prevents no revocation.
+and an incomplete list prevents no revocation. `credential list` reads such a file, and takes each state from the map.
 
 Identifiers of earlier releases have no check digits, and nothing can verify them. Refusing them would leave credentials valid for scripts that work today.
 So only a cluster that an earlier release has created accepts them, with a notice; `cluster init` now marks its `cluster.toml`.

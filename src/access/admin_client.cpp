@@ -114,7 +114,7 @@ nlohmann::json AdminClient::call_controller(const std::string& name, const nlohm
     throw Error(ExitCode::kBadConfiguration, "the client configuration has no controller_urls");
   }
   const auto deadline = std::chrono::steady_clock::now() + kElectionTimeout;
-  const bool is_edit = name != "status" && name != "list_consumers";
+  const bool is_edit = name != "status" && !name.starts_with("list_");
   bool may_have_effect = false;
   const auto make_error = [&](ExitCode code, const std::string& message) {
     return Error(code,

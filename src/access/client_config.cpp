@@ -52,8 +52,12 @@ void check_congestion_control(const ConfigReader& reader, std::string_view key, 
 }
 
 ClientConfig load_client_config(const std::filesystem::path& path) {
-  ConfigReader reader(std::filesystem::is_directory(path) ? path / "client.toml" : path);
+  const std::filesystem::path file = std::filesystem::is_directory(path) ? path / "client.toml" : path;
+  ConfigReader reader(file);
   ClientConfig config;
+  if (std::filesystem::is_regular_file(file)) {
+    config.path = std::filesystem::absolute(file);
+  }
   if (reader.get_document()["proxy"].is_string()) {
     reader.visit("proxy", config.proxies.emplace_back());
   } else {
@@ -81,6 +85,18 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
   }
   reader.reject_unread_keys();
   return config;
+}
+
+std::string read_renewed_credential(const std::filesystem::path& path, CredentialKind kind,
+                                    const std::string& credential) {
+  try {
+    const std::string other = load_client_config(path).get_credential(kind);
+    const bool is_renewal = parse_credential(other) == parse_credential(credential) &&
+                            get_secret_generation(other) > get_secret_generation(credential);
+    return is_renewal ? other : credential;
+  } catch (const std::exception&) {
+    return credential;
+  }
 }
 
 std::string format_client_config(const ClientConfig& config) {

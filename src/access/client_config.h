@@ -28,6 +28,8 @@ struct ClientConfig {
   /// PEM certificates that servers must chain to. Empty if the cluster does not use TLS.
   std::filesystem::path ca_file;
   std::string congestion_control = kDefaultCongestionControl;
+  /// The file, if it can be read again.
+  std::filesystem::path path;
 
   /// Returns the credential of `kind`, or else one that may do the same. Throws Error (kAccessDenied) if there is none.
   const std::string& get_credential(CredentialKind kind) const;
@@ -36,6 +38,11 @@ struct ClientConfig {
 /// Reads the argument of `--cluster`: a directory made by `up` or `cluster init`, or a client configuration file.
 /// Throws Error (kBadConfiguration).
 ClientConfig load_client_config(const std::filesystem::path& path);
+
+/// Returns what `path` now has for `kind`, if that is a renewal of `credential`: one with the same identity, and a
+/// later secret. Otherwise, also while the file is being replaced, it returns `credential`.
+std::string read_renewed_credential(const std::filesystem::path& path, CredentialKind kind,
+                                    const std::string& credential);
 
 /// Rejects `key` if this process cannot use its value `name`. The default is no error, because nobody has asked for it.
 void check_congestion_control(const ConfigReader& reader, std::string_view key, const std::string& name);

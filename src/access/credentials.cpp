@@ -27,6 +27,11 @@ std::string format_hex(ByteView bytes) {
   return fmt::format("{:02x}", fmt::join(bytes, ""));
 }
 
+/// The text that a signature covers.
+std::string_view get_claims(std::string_view credential) {
+  return credential.substr(0, credential.rfind('.') + 1);
+}
+
 bool is_allowed(CredentialKind kind, Service service) {
   switch (service) {
     case Service::kMap:
@@ -73,13 +78,31 @@ std::optional<PeerIdentity> parse_credential(std::string_view credential) {
   if (fields.size() != 5 || fields[0] != kFormatPrefix) {
     return std::nullopt;
   }
-  const auto* kind = std::ranges::find(kCredentialKindNames, fields[1]);
+  const std::optional<CredentialKind> kind = parse_credential_kind(fields[1]);
+  if (!kind) {
+    return std::nullopt;
+  }
+  return PeerIdentity{.kind = *kind, .credential_id = fields[3], .tenant = fields[2]};
+}
+
+std::optional<CredentialKind> parse_credential_kind(std::string_view name) {
+  const auto* kind = std::ranges::find(kCredentialKindNames, name);
   if (kind == kCredentialKindNames.end()) {
     return std::nullopt;
   }
-  return PeerIdentity{.kind = static_cast<CredentialKind>(kind - kCredentialKindNames.begin()),
-                      .credential_id = fields[3],
-                      .tenant = fields[2]};
+  return static_cast<CredentialKind>(kind - kCredentialKindNames.begin());
+}
+
+size_t get_secret_generation(std::string_view credential) {
+  const std::string_view signature = credential.substr(credential.rfind('.') + 1);
+  size_t generation = 0;
+  const char* const end = std::from_chars(signature.begin(), signature.end(), generation).ptr;
+  return end != signature.end() && *end == '-' ? generation : 0;
+}
+
+CredentialAuthority::CredentialAuthority(std::string secret, std::vector<std::string> rotated_secrets)
+    : secrets_(std::move(rotated_secrets)) {
+  secrets_.insert(secrets_.begin(), std::move(secret));
 }
 
 std::string CredentialAuthority::sign(const PeerIdentity& identity) const {
@@ -91,7 +114,13 @@ std::string CredentialAuthority::sign(const PeerIdentity& identity) const {
   }
   const std::string claims =
       fmt::format("{}.{}.{}.{}.", kFormatPrefix, get_name(identity.kind), identity.tenant, identity.credential_id);
-  return claims + compute_signature(claims);
+  return claims + compute_signature(claims, get_generation());
+}
+
+std::string CredentialAuthority::sign_node_credential() const {
+  const std::string credential = sign({.kind = CredentialKind::kNode, .credential_id = std::string(kNodeCredentialId)});
+  return get_generation() == 0 ? credential
+                               : credential + '+' + compute_signature(get_claims(credential), get_generation() - 1);
 }
 
 std::string CredentialAuthority::issue(CredentialKind kind, const std::string& tenant) const {
@@ -109,16 +138,47 @@ std::string CredentialAuthority::append_check_digits(std::string_view digits) co
   return fmt::format("{}{:.{}}", digits, compute_signature(fmt::format("id.{}", digits)), kCheckDigitCount);
 }
 
-PeerIdentity CredentialAuthority::verify(std::string_view credential, const ClusterMap& map) const {
+std::optional<size_t> CredentialAuthority::find_signing_generation(std::string_view credential) const {
+  const std::string_view claims = get_claims(credential);
+  const std::string_view signatures = credential.substr(claims.size());
+  const size_t separator = signatures.find('+');
+  for (const std::string_view signature : {signatures.substr(0, separator), signatures.substr(separator + 1)}) {
+    if (const size_t generation = get_secret_generation(signature); generation <= get_generation()) {
+      const std::string expected = compute_signature(claims, generation);
+      if (signature.size() == expected.size() &&
+          CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0) {
+        return generation;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+PeerIdentity CredentialAuthority::verify(std::string_view credential, const ClusterMap& map,
+                                         int64_t wall_time_s) const {
   const std::optional<PeerIdentity> identity = parse_credential(credential);
   if (!identity) {
     throw Error(ExitCode::kAccessDenied, "the credential is missing or malformed");
   }
-  const std::string_view claims = credential.substr(0, credential.rfind('.') + 1);
-  const std::string_view signature = credential.substr(claims.size());
-  const std::string expected = compute_signature(claims);
-  if (signature.size() != expected.size() || CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) != 0) {
+  const std::optional<size_t> generation = find_signing_generation(credential);
+  if (!generation && get_secret_generation(credential) > get_generation()) {
+    throw Error(ExitCode::kUnavailable,
+                fmt::format("this node's cluster.toml lacks the credential's secret, generation {}",
+                            get_secret_generation(credential)));
+  }
+  if (!generation) {
     throw Error(ExitCode::kAccessDenied, "the credential was not issued by this cluster");
+  }
+  if (*generation < map.secret_expiry_times_s.size()) {
+    if (identity->kind == CredentialKind::kNode) {
+      throw Error(ExitCode::kAccessDenied,
+                  "the cluster's secret was rotated, so the node needs the present cluster.toml");
+    }
+    if (wall_time_s >= map.secret_expiry_times_s[*generation]) {
+      throw Error(
+          ExitCode::kAccessDenied,
+          fmt::format("credential {} has expired, because the cluster's secret was rotated", identity->credential_id));
+    }
   }
   if (std::ranges::binary_search(map.revoked_credential_ids, identity->credential_id)) {
     throw Error(ExitCode::kAccessDenied, fmt::format("credential {} is revoked", identity->credential_id));
@@ -129,8 +189,9 @@ PeerIdentity CredentialAuthority::verify(std::string_view credential, const Clus
   return *identity;
 }
 
-PeerIdentity CredentialAuthority::authorize(Service service, std::string_view credential, const ClusterMap& map) const {
-  PeerIdentity identity = verify(credential, map);
+PeerIdentity CredentialAuthority::authorize(Service service, std::string_view credential, const ClusterMap& map,
+                                            int64_t wall_time_s) const {
+  PeerIdentity identity = verify(credential, map, wall_time_s);
   if (!is_allowed(identity.kind, service)) {
     throw Error(ExitCode::kAccessDenied,
                 fmt::format("a credential of kind {} may not use this service", get_name(identity.kind)));
@@ -138,11 +199,12 @@ PeerIdentity CredentialAuthority::authorize(Service service, std::string_view cr
   return identity;
 }
 
-std::string CredentialAuthority::compute_signature(std::string_view claims) const {
+std::string CredentialAuthority::compute_signature(std::string_view claims, size_t generation) const {
+  const std::string& secret = secrets_.at(generation);
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  EAGERPIPE_CHECK(HMAC(EVP_sha256(), secret_.data(), secret_.size(), to_bytes(claims).data(), claims.size(),
+  EAGERPIPE_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(), to_bytes(claims).data(), claims.size(),
                        digest.data(), nullptr) != nullptr);
-  return format_hex(digest);
+  return generation == 0 ? format_hex(digest) : fmt::format("{}-{}", generation, format_hex(digest));
 }
 
 }  // namespace eagerpipe

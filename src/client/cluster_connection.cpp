@@ -12,6 +12,7 @@ constexpr size_t kPoolBytes = 128U << 20;
 /// A cluster that has never answered is probably not running.
 constexpr Duration kFirstContactTimeout = 10s;
 constexpr Duration kSharedMapInterval = 50ms;
+constexpr Duration kRenewalInterval = 1s;
 
 }  // namespace
 
@@ -30,7 +31,13 @@ ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind 
       timeout_(timeout),
       start_time_(loop_.get_time()),
       map_timeout_(loop_, [this] { check_first_contact(); }),
-      shared_map_timer_(loop_, [this] { read_shared_map(); }) {
+      shared_map_timer_(loop_, [this] { read_shared_map(); }),
+      credential_(config.get_credential(kind)),
+      renewal_timer_(loop_, [this, path = config.path, kind] { renew_credential(path, kind); }) {
+  if (!config.path.empty()) {
+    renew_credential(config.path, kind);
+    renewal_timer_.start_periodic(kRenewalInterval);
+  }
   if (shared_map != nullptr) {
     map_.update(shared_map->get_state().map);
     shared_map_timer_.start_periodic(kSharedMapInterval);
@@ -74,6 +81,11 @@ void ClusterConnection::check_first_contact() {
     fail(ExitCode::kUnreachable,
          description + (tls_network_ ? "" : "; if it uses TLS, the client configuration needs ca_file"));
   }
+}
+
+void ClusterConnection::renew_credential(const std::filesystem::path& path, CredentialKind kind) {
+  credential_ = read_renewed_credential(path, kind, credential_);
+  transport_.renew_credential(credential_);
 }
 
 void ClusterConnection::read_shared_map() {

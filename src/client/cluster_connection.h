@@ -61,6 +61,7 @@ class ClusterConnection {
   Network& get_outermost_network();
   void check_first_contact();
   void read_shared_map();
+  void renew_credential(const std::filesystem::path& path, CredentialKind kind);
 
   EpollLoop loop_;
   TcpNetwork tcp_network_;
@@ -79,6 +80,8 @@ class ClusterConnection {
   TimePoint start_time_;
   Timer map_timeout_;
   Timer shared_map_timer_;
+  std::string credential_;
+  Timer renewal_timer_;
   TimePoint reopen_time_;
 };
 

@@ -15,11 +15,6 @@
 #include "routing/map_transfer.h"
 
 namespace eagerpipe {
-namespace {
-
-constexpr size_t kSecretBytes = 32;
-
-}  // namespace
 
 void check_pipeline(const PipelineSpec& pipeline) {
   std::set<std::string_view> roles = {"etcd", kControllerRole, kIngressRole, kSinkRole};

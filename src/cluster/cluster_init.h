@@ -20,6 +20,7 @@ inline constexpr const char* kAuthorityKeyFile = "tls/ca.key";
 inline constexpr std::array kClusterFiles{kClusterFile, kClientFile, kInitialMapFile, kAuthorityFile,
                                           kAuthorityKeyFile};
 
+inline constexpr size_t kSecretBytes = 32;
 inline constexpr size_t kMaxPartitionCount = 1U << 15;
 
 struct ClusterInitOptions {

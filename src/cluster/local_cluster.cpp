@@ -118,7 +118,8 @@ void upgrade_reader_credential(const std::filesystem::path& directory, ClientCon
   }
   const std::string old_credential = old->second;
   const std::string credential =
-      CredentialAuthority(read_cluster_identity(directory / kClusterFile).secret)
+      read_cluster_identity(directory / kClusterFile)
+          .create_authority()
           .sign({CredentialKind::kConsumer, std::string(kAdministratorReaderId), config.tenant});
   config.credentials = {{CredentialKind::kConsumer, credential}};
   try {
@@ -148,7 +149,7 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, Options optio
       processes_(read_process_file(directory_)) {}
 
 std::string LocalCluster::issue_credential(CredentialKind kind, const std::string& tenant) const {
-  return CredentialAuthority(read_cluster_identity(directory_ / kClusterFile).secret).issue(kind, tenant);
+  return read_cluster_identity(directory_ / kClusterFile).create_authority().issue(kind, tenant);
 }
 
 LocalProcess& LocalCluster::find_process(const std::string& name) {

@@ -68,7 +68,7 @@ void Controller::handle_request(std::string_view name, const nlohmann::json& arg
   if (!is_leader()) {
     return reply(make_failure(ExitCode::kUnavailable, "this controller is not the leader"));
   }
-  if (name != "status" && name != "list_consumers") {
+  if (name != "status" && !name.starts_with("list_")) {
     const std::string request = describe_request(name, arguments, caller);
     spdlog::info("{}", request);
     reply = [reply, request](AdminReply result) {

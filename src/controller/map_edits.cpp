@@ -8,6 +8,7 @@
 #include "access/credentials.h"
 #include "base/error.h"
 #include "controller/map_store.h"
+#include "controller/secret_edits.h"
 #include "routing/consumer_access.h"
 #include "routing/map_transfer.h"
 
@@ -203,6 +204,12 @@ json edit_map(ClusterMap& map, std::string_view name, const json& arguments, con
   }
   if (name == "remove_node") {
     return remove_node(map, arguments.at("name"), wall_time_s);
+  }
+  if (name == "retire_secrets") {
+    return retire_secrets(map, arguments);
+  }
+  if (name == "list_refusals") {
+    return list_refusals(map);
   }
   if (name == "revoke_credential") {
     return revoke_credential(map, arguments.at("id"), caller);

@@ -47,6 +47,10 @@ json parse_arguments(const std::string& body) {
   return arguments;
 }
 
+std::string get_credential(const HttpRequestHead& head) {
+  return head.authorization.substr(head.authorization.find(' ') + 1);
+}
+
 bool is_consumer_request(const std::string& path) {
   return path == "/controller/create_consumer" || path == "/controller/list_consumers" ||
          path == "/controller/delete_consumer";
@@ -97,6 +101,19 @@ void check_credential_id(const ClusterIdentity& cluster, const std::string& id) 
   }
 }
 
+/// Adds the time of expiry, by this node's clock. `credential` is the caller's, and has been verified.
+json complete_retirement(const CredentialAuthority& authority, std::string_view credential, json arguments) {
+  // A holder of an earlier secret must not extend its own time.
+  if (const size_t generation = arguments.at("generation");
+      authority.find_signing_generation(credential) < generation) {
+    throw Error(ExitCode::kAccessDenied, fmt::format("this request needs a credential of generation {}", generation));
+  }
+  const uint32_t overlap_s = arguments.at("overlap_s");
+  // The present second has already begun.
+  arguments["expiry_time_s"] = std::time(nullptr) + overlap_s + (overlap_s > 0 ? 1 : 0);
+  return arguments;
+}
+
 json describe_control_plane(Node& node) {
   json control_plane = json::object();
   if (node.get_config().role == kControllerRole) {
@@ -116,7 +133,6 @@ json describe_control_plane(Node& node) {
 
 AdminServer::AdminServer(Node& node)
     : node_(node),
-      authority_(node.get_config().cluster.secret),
       server_(node.get_config().admin_bind_address, node.get_config().tls,
               std::bind_front(&AdminServer::find_route, this), format_error) {
   const Address& address = node.get_config().admin_bind_address;
@@ -127,7 +143,7 @@ AdminServer::AdminServer(Node& node)
 
 PeerIdentity AdminServer::authenticate(const HttpRequestHead& head) {
   const std::shared_ptr<const ClusterMap> map = node_.get_map();
-  PeerIdentity caller = authority_.verify(head.authorization.substr(head.authorization.find(' ') + 1), *map);
+  PeerIdentity caller = node_.get_authority().verify(get_credential(head), *map);
   // Only a request to a controller can explain or end the absence of a map.
   if (map->version == 0 && node_.get_config().role != kControllerRole) {
     throw Error(ExitCode::kUnavailable, "the node has not yet received a cluster map, so it cannot check credentials");
@@ -176,7 +192,7 @@ std::function<HttpResponse()> AdminServer::find_public_handler(const HttpRequest
   return [this, shows_names = has_credential && authenticate(head).kind == CredentialKind::kAdmin] {
     json status = node_.get_status();
     if (!shows_names) {
-      replace_names_with_aliases(status, authority_);
+      replace_names_with_aliases(status, node_.get_authority());
     }
     return HttpResponse{format_metrics(status, describe_control_plane(node_)), 200, "text/plain; version=0.0.4"};
   };
@@ -201,12 +217,16 @@ std::function<json(const json&)> AdminServer::find_handler(const HttpRequestHead
   if (!std::regex_match(request, match, kNamedRequest) || (match[1] == "faults" && !has_emulator())) {
     return nullptr;
   }
-  return [this, caller, target = match.str(1), name = match.str(2)](const json& arguments) {
+  return [this, caller, credential = get_credential(head), target = match.str(1),
+          name = match.str(2)](const json& arguments) {
     if (target == "controller") {
       if (name == "revoke_credential") {
         check_credential_id(node_.get_config().cluster, arguments.at("id"));
       }
-      return node_.call_controller(name, arguments, caller);
+      return node_.call_controller(
+          name,
+          name == "retire_secrets" ? complete_retirement(node_.get_authority(), credential, arguments) : arguments,
+          caller);
     }
     if (target == "faults") {
       node_.inject_fault(name, arguments);

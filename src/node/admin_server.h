@@ -23,7 +23,6 @@ class AdminServer {
   PeerIdentity authenticate(const HttpRequestHead& head);
 
   Node& node_;
-  CredentialAuthority authority_;
   HttpServer server_;
 };
 

@@ -29,8 +29,7 @@ CallWatchdog::CallWatchdog(EpollLoop& loop, Network& network, const NodeConfig& 
       sample_interval_(std::clamp<Duration>(config.transport.link_timeout / kSamplesPerLinkTimeout, 1ms,
                                             CallClock::kSampleInterval)),
       pool_(BufferPool::kMinLimitBytes, false),
-      transport_(loop, network, pool_, config.transport,
-                 CredentialAuthority(config.cluster.secret).sign_node_credential()),
+      transport_(loop, network, pool_, config.transport, config.cluster.create_authority().sign_node_credential()),
       reporter_(loop, transport_, std::move(get_map), [this] { end_process_if_due(); }),
       crash_handler_(loop, [this](const CrashHandler::Crash& crash) { handle_crash(crash); }),
       sample_timer_(loop, [this] { check_calls(); }) {

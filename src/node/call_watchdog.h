@@ -24,6 +24,8 @@ class CallWatchdog {
   CallWatchdog(EpollLoop& loop, Network& network, const NodeConfig& config, const std::vector<ShardThread>& shards,
                SuspectReporter::MapSource get_map);
 
+  void renew_credential(const std::string& credential) { transport_.renew_credential(credential); }
+
  private:
   /// What is known of one call.
   struct Observation {

@@ -277,6 +277,27 @@ std::shared_ptr<const ClusterMap> Node::get_map() {
   return wait_for_result(agent_thread_.submit([this] { return agent_->get_map(); }));
 }
 
+CredentialAuthority Node::get_authority() {
+  const std::lock_guard lock(authority_mutex_);
+  return authority_;
+}
+
+void Node::set_authority(const CredentialAuthority& authority) {
+  for (ShardThread& owner : shards_) {
+    owner.thread.get_loop().post([&owner, authority] { owner.shard->set_authority(authority); });
+  }
+  agent_thread_.get_loop().post([this, credential = authority.sign_node_credential()] {
+    agent_->renew_credential(credential);
+    port_monitor_->renew_credential(credential);
+    if (watchdog_) {
+      watchdog_->renew_credential(credential);
+    }
+  });
+  // `GET /status` visits each loop, so its answer to a new credential shows that all of them have the secret.
+  const std::lock_guard lock(authority_mutex_);
+  authority_ = authority;
+}
+
 json Node::get_status() {
   const auto [map, has_leader, down_ports, map_disk_error] = wait_for_result(agent_thread_.submit([this] {
     return std::tuple(agent_->get_map(), agent_->has_leader(), port_monitor_->list_down_ports(),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <mutex>
 #include <optional>
 
 #include "controller/etcd_map_store.h"
@@ -25,6 +26,9 @@ class Node {
 
   const NodeConfig& get_config() const { return config_; }
   std::shared_ptr<const ClusterMap> get_map();
+  CredentialAuthority get_authority();
+  /// Gives the node further secrets.
+  void set_authority(const CredentialAuthority& authority);
   /// The body of `GET /status`.
   nlohmann::json get_status();
   /// One answer per shard.
@@ -70,6 +74,8 @@ class Node {
   std::vector<SocketAddress> local_addresses_;
   FileDescriptor directory_lock_;
   uint64_t incarnation_;
+  std::mutex authority_mutex_;
+  CredentialAuthority authority_{config_.cluster.create_authority()};
   /// Written on the agent's thread.
   bool is_map_discarded_ = false;
   std::unique_ptr<LinkEmulator> emulator_;

@@ -156,8 +156,7 @@ NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeCo
       stage_monitor_(loop, config.role, std::bind_front(&NodeAgent::validate_stage, this)),
       saved_map_(disk, config.cluster.id, [this] { std::ranges::for_each(links_, &ControllerLink::report_saved_map); }),
       pool_(BufferPool::kMinLimitBytes, false),
-      transport_(loop, network, pool_, config.transport,
-                 CredentialAuthority(config.cluster.secret).sign_node_credential()),
+      transport_(loop, network, pool_, config.transport, config.cluster.create_authority().sign_node_credential()),
       start_time_(loop.get_time()),
       heartbeat_timer_(loop, [this] {
         collect_reports();

@@ -34,6 +34,7 @@ class NodeAgent {
   const std::string& get_disk_error() const { return saved_map_.get_error(); }
   /// Asks the leader to move all work off this node. A controller tells the nodes that it stops.
   void request_drain();
+  void renew_credential(const std::string& credential) { transport_.renew_credential(credential); }
 
  private:
   class ControllerLink;

@@ -155,6 +155,12 @@ ClusterIdentity read_cluster_identity(const std::filesystem::path& path) {
   if (identity.secret.size() < kMinSecretLength) {
     reader.reject("secret", fmt::format("at least {} characters", kMinSecretLength));
   }
+  reader.visit("rotated_secrets", identity.rotated_secrets);
+  if (std::ranges::any_of(identity.rotated_secrets,
+                          [](const std::string& text) { return text.size() < kMinSecretLength; })) {
+    throw Error(ExitCode::kBadConfiguration, fmt::format("{}: each of rotated_secrets needs at least {} characters",
+                                                         path.string(), kMinSecretLength));
+  }
   std::vector<Address> controllers;
   reader.visit("controllers", controllers);
   if (controllers.empty()) {
@@ -175,6 +181,7 @@ std::string format_cluster_identity(const ClusterIdentity& identity) {
   }
   return format_toml(toml::table{{"id", fmt::format("{:016x}", identity.id)},
                                  {"secret", identity.secret},
+                                 {"rotated_secrets", to_toml_array(identity.rotated_secrets)},
                                  {"controllers", controllers},
                                  {"checked_credential_ids", identity.has_checked_credential_ids}}) +
          "\n";
@@ -221,7 +228,8 @@ NodeConfig read_node_config(ConfigReader& reader) {
   read_name(reader, "node.role", config.role);
   reader.visit("node.zone", config.zone);
   reader.visit("node.host", config.host);
-  config.cluster = read_cluster_identity(read_required_path(reader, "node.cluster_file"));
+  config.cluster_file = read_required_path(reader, "node.cluster_file");
+  config.cluster = read_cluster_identity(config.cluster_file);
   config.data_directory = read_required_path(reader, "node.data_directory");
   config.visit_settings(reader);
   check_congestion_control(reader, "network.congestion_control", config.congestion_control);

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "access/credentials.h"
 #include "archive/archive_settings.h"
 #include "config/config_reader.h"
 #include "controller/controller.h"
@@ -32,6 +33,10 @@ struct ClusterIdentity {
   std::vector<Endpoint> controllers;
   /// False if a release before 0.4.0 has created the cluster. A mistyped identifier can then pass for one of its own.
   bool has_checked_credential_ids = false;
+  /// Those that `secret rotate` has added, oldest first.
+  std::vector<std::string> rotated_secrets;
+
+  CredentialAuthority create_authority() const { return CredentialAuthority(secret, rotated_secrets); }
 };
 
 ClusterIdentity read_cluster_identity(const std::filesystem::path& path);
@@ -44,6 +49,7 @@ struct NodeConfig {
   std::string zone;
   std::string host;
   ClusterIdentity cluster;
+  std::filesystem::path cluster_file;
   std::filesystem::path data_directory;
   uint64_t shard_count = 1;
   uint64_t transfer_buffer_limit_bytes = 256U << 20;

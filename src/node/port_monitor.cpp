@@ -19,8 +19,7 @@ PortMonitor::PortMonitor(EventLoop& loop, Network& network, const NodeConfig& co
       get_map_(std::move(get_map)),
       network_(network),
       pool_(BufferPool::kMinLimitBytes, false),
-      transport_(loop, network_, pool_, config.transport,
-                 CredentialAuthority(config.cluster.secret).sign_node_credential()),
+      transport_(loop, network_, pool_, config.transport, config.cluster.create_authority().sign_node_credential()),
       round_index_(std::hash<std::string>()(config.name)),
       failure_counts_(network.get_port_count()),
       round_timer_(loop, [this] { start_round(); }) {

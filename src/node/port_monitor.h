@@ -21,6 +21,7 @@ class PortMonitor : private LinkHandler {
   /// `config` outlives the monitor.
   PortMonitor(EventLoop& loop, Network& network, const NodeConfig& config, MapGetter get_map);
 
+  void renew_credential(const std::string& credential) { transport_.renew_credential(credential); }
   /// Indexed by port.
   std::vector<bool> list_down_ports() const;
 

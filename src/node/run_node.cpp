@@ -9,6 +9,7 @@
 #include "base/heap.h"
 #include "node/admin_server.h"
 #include "node/node_drain.h"
+#include "node/secret_follower.h"
 #include "runtime/stop_signals.h"
 
 namespace eagerpipe {
@@ -17,6 +18,7 @@ namespace {
 /// An orderly stop lets a leader resign. It cannot interrupt a log scan, a stage call or a blocked disk, and no data
 /// depends on it.
 constexpr Duration kOrderlyStopTimeout = 1500ms;
+constexpr Duration kSecretCheckInterval = 1s;
 
 /// What signals and the node's agent ask of the main thread. A later value overrides an earlier one.
 enum class Command : uint8_t { kRun, kRestart, kDrain, kStop };
@@ -29,10 +31,10 @@ class CommandSlot {
     wakeup_.notify_one();
   }
 
-  /// Waits for a command other than kRun. It returns each kRestart once.
-  Command take_command() {
+  /// Waits up to `timeout` for a command other than kRun. It returns each kRestart once.
+  Command take_command(Duration timeout) {
     std::unique_lock lock(mutex_);
-    wakeup_.wait(lock, [this] { return command_ != Command::kRun; });
+    wakeup_.wait_for(lock, timeout, [this] { return command_ != Command::kRun; });
     return command_ == Command::kRestart ? std::exchange(command_, Command::kRun) : command_;
   }
 
@@ -58,11 +60,15 @@ class CommandSlot {
 }
 
 /// Returns whether the node must start again.
-bool run_incarnation(const NodeConfig& config, CommandSlot& commands) {
+bool run_incarnation(NodeConfig& config, CommandSlot& commands) {
   Node node(config, [&commands] { commands.post_command(Command::kRestart); });
   std::optional<AdminServer> admin_server(std::in_place, node);
   spdlog::info("node {} runs as {}; shard count {}", config.name, config.role, node.get_config().shard_count);
-  const Command command = commands.take_command();
+  Command command = Command::kRun;
+  for (SecretFollower secrets(config, node); command == Command::kRun;
+       command = commands.take_command(kSecretCheckInterval)) {
+    secrets.check();
+  }
   if (command == Command::kRestart) {
     admin_server.reset();
     node.stop_for_restart();
@@ -77,7 +83,7 @@ bool run_incarnation(const NodeConfig& config, CommandSlot& commands) {
 
 }  // namespace
 
-void run_node(const NodeConfig& config) {
+void run_node(NodeConfig config) {
   const StopSignals signals;
   std::signal(SIGPIPE, SIG_IGN);
   if (config.is_memory_preallocated) {

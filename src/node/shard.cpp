@@ -7,6 +7,8 @@
 namespace eagerpipe {
 namespace {
 
+constexpr Duration kExpiryCheckInterval = 500ms;
+
 nlohmann::json describe_transport(const TransportStatus& status) {
   nlohmann::json limits = nlohmann::json::array();
   for (const TenantLimit& limit : status.reached_limits) {
@@ -28,9 +30,10 @@ Shard::Shard(ShardEnvironment environment, const NodeConfig& config, uint16_t in
       config_(config),
       index_(index),
       incarnation_(incarnation),
-      authority_(config.cluster.secret),
+      authority_(config.cluster.create_authority()),
       pool_(config.transfer_buffer_limit_bytes / config.shard_count, config.has_log()),
       transport_(environment_.loop, environment_.network, pool_, config.transport, authority_.sign_node_credential()),
+      expiry_timer_(environment_.loop, [this] { check_secret_expiry(); }),
       map_server_(transport_, map_) {
   if (config.has_archive()) {
     archive_ = std::make_unique<ShardArchive>(get_loop(), std::move(environment_.archive), config.archive,
@@ -46,7 +49,7 @@ Shard::Shard(ShardEnvironment environment, const NodeConfig& config, uint16_t in
   }
   transport_.listen(config.get_bind_endpoint(index),
                     [this](Service service, const std::string& credential) {
-                      return authority_.authorize(service, credential, map_.get());
+                      return authority_.authorize(service, credential, map_.get(), get_loop().get_wall_time_s());
                     },
                     {incarnation, index});
   if (config.role == kControllerRole) {
@@ -58,8 +61,12 @@ Shard::Shard(ShardEnvironment environment, const NodeConfig& config, uint16_t in
 void Shard::set_map(std::shared_ptr<const ClusterMap> map) {
   const bool has_revocations =
       map->revoked_credential_ids != map_.get().revoked_credential_ids || map->tenants != map_.get().tenants;
+  const bool has_new_expiry = map->secret_expiry_times_s != map_.get().secret_expiry_times_s;
   map_.update(std::move(map));
-  if (has_revocations) {
+  if (has_new_expiry) {
+    expired_secret_count_.reset();
+    check_secret_expiry();
+  } else if (has_revocations) {
     transport_.revalidate_credentials();
   }
   if (!context_) {
@@ -67,6 +74,21 @@ void Shard::set_map(std::shared_ptr<const ClusterMap> map) {
       start_role(node);
     }
   }
+}
+
+void Shard::set_authority(CredentialAuthority authority) {
+  authority_ = std::move(authority);
+  transport_.renew_credential(authority_.sign_node_credential());
+}
+
+void Shard::check_secret_expiry() {
+  const size_t count = std::ranges::count_if(map_.get().secret_expiry_times_s,
+                                             [&](int64_t time_s) { return time_s <= get_loop().get_wall_time_s(); });
+  if (std::exchange(expired_secret_count_, count) != count) {
+    transport_.revalidate_credentials();
+  }
+  // The wall clock can be set, so a deadline would not do.
+  expiry_timer_.start_after(kExpiryCheckInterval);
 }
 
 void Shard::start_role(NodeId node) {

@@ -41,6 +41,7 @@ class Shard {
 
   /// Starts the role once `map` lists this incarnation.
   void set_map(std::shared_ptr<const ClusterMap> map);
+  void set_authority(CredentialAuthority authority);
   void confirm_map(TimePoint time) {
     map_.set_confirmation_time(time);
     map_server_.confirm_map();
@@ -69,6 +70,8 @@ class Shard {
   nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments);
 
  private:
+  /// Closes the links whose credentials have expired since the last call.
+  void check_secret_expiry();
   void start_role(NodeId node);
 
   ShardEnvironment environment_;
@@ -79,6 +82,8 @@ class Shard {
   MapView map_;
   BufferPool pool_;
   Transport transport_;
+  Timer expiry_timer_;
+  std::optional<size_t> expired_secret_count_;
   MapServer map_server_;
   std::optional<Controller> controller_;
   std::optional<ShardContext> context_;

@@ -226,6 +226,8 @@ struct ClusterMap {
   /// Sorted by name. Only nodes get these two.
   std::vector<TenantInfo> tenants;
   ErasureProgress erasure;
+  /// By the generation of each retired secret, the wall time at which its credentials expire. Only nodes get it.
+  std::vector<int64_t> secret_expiry_times_s;
 
   /// CRC-32C of tenant, a zero byte and name, modulo the partition count.
   PartitionId get_partition(std::string_view tenant, std::string_view stream_name) const;

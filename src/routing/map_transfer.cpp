@@ -97,6 +97,7 @@ struct MapDelta {
   uint64_t clock_catch_up_time_us = 0;
   VectorDelta<TenantInfo> tenants;
   ErasureProgress erasure;
+  std::vector<int64_t> secret_expiry_times_s;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -130,6 +131,7 @@ struct MapDelta {
       }
     }
     serialize_appended(archive, tenants, erasure);
+    serialize_appended(archive, secret_expiry_times_s);
   }
 
   struct Extensions {
@@ -196,6 +198,7 @@ std::shared_ptr<const ClusterMap> apply_delta(const ClusterMap& base, MapDelta d
   std::ranges::inplace_merge(map->revoked_credential_ids, std::ranges::is_sorted_until(map->revoked_credential_ids));
   delta.tenants.apply_to(map->tenants);
   map->erasure = delta.erasure;
+  map->secret_expiry_times_s = std::move(delta.secret_expiry_times_s);
   if (delta.has_lineage) {
     map->lineage = delta.lineage;
     map->ballot = delta.ballot;
@@ -254,6 +257,7 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const Pee
     fields.revoked_credential_ids = create_sorted_delta(base.revoked_credential_ids, map.revoked_credential_ids);
     fields.tenants = {base.tenants, map.tenants};
     fields.erasure = map.erasure;
+    fields.secret_expiry_times_s = map.secret_expiry_times_s;
   }
   return encode_delta(fields);
 }

@@ -189,6 +189,8 @@ struct PeerIdentity {
   std::string credential_id;
   /// Empty for an administrator or a node.
   std::string tenant;
+
+  bool operator==(const PeerIdentity&) const = default;
 };
 
 struct LinkError {

@@ -288,6 +288,13 @@ void PeerLink::deliver_control_record(const Record& record) {
     case RecordKind::kCloseLink:
       return abort({.is_refused = header.type != 0,
                     .message = fmt::format("{} closed the link: {}", peer_name_, to_text(body))});
+    case RecordKind::kRenewCredential:
+      if (!is_accepted()) {
+        break;
+      }
+      // The previous credential holds until Transport::revalidate_credentials, which verifies this one.
+      hello_.credential = to_text(body);
+      return;
     case RecordKind::kItem:
       break;
   }
@@ -560,6 +567,13 @@ bool PeerLink::tick(Duration elapsed) {
     dormancy_end_time_ = compute_ping_time();
   }
   return is_busy;
+}
+
+void PeerLink::renew_credential() {
+  if (!is_accepted() && (state_ == State::kConnecting || state_ == State::kOpen)) {
+    hello_.credential = context_.credential;
+    control_.append(RecordKind::kRenewCredential, 0, 0, to_bytes(hello_.credential));
+  }
 }
 
 void PeerLink::close(LinkError error) {

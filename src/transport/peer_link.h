@@ -26,8 +26,10 @@ class PeerLink final : private ConnectionHandler {
 
   /// Returns the user's reference, whose destruction closes the link. It is called once.
   std::unique_ptr<Link> create_handle();
-  /// Whether the connection that sent `hello` belongs to this accepted link.
-  bool accepts(const Hello& hello) const;
+  /// Whether the connection that sent `hello`, with a credential of `peer`, belongs to this accepted link.
+  bool accepts(const Hello& hello, const PeerIdentity& peer) const;
+  /// Presents the context's credential on a link that this side has opened.
+  void renew_credential();
   void add_connection(std::unique_ptr<Connection> connection, size_t local_port, const Hello& hello);
   /// Closes the link, and tells the peer why.
   void close(LinkError error);
@@ -42,8 +44,9 @@ class PeerLink final : private ConnectionHandler {
 
   bool is_accepted() const { return !opener_.has_value(); }
   bool is_destroyable() const { return state_ == State::kClosed && !has_handle_ && !is_close_notification_due_; }
-  /// The first Hello of an accepted link.
+  /// The first Hello of an accepted link, with the peer's latest credential, which may not be verified yet.
   const Hello& get_hello() const { return hello_; }
+  const PeerIdentity& get_peer() const { return peer_; }
   void add_status(TransportStatus& status) const;
 
  private:

@@ -151,10 +151,10 @@ void PeerLink::on_handshake(Connection& connection, uint16_t version, ByteView b
   }
 }
 
-bool PeerLink::accepts(const Hello& hello) const {
+bool PeerLink::accepts(const Hello& hello, const PeerIdentity& peer) const {
   return state_ == State::kOpen && (hello.link_token == 0 || hello.link_token == hello_.link_token) &&
-         hello.service == hello_.service && hello.credential == hello_.credential &&
-         hello.has_checksums == hello_.has_checksums && hello.path_count == hello_.path_count &&
+         hello.service == hello_.service && peer == peer_ && hello.has_checksums == hello_.has_checksums &&
+         hello.path_count == hello_.path_count &&
          hello.connection_number > all_paths_[hello.path_index].connection_number;
 }
 

@@ -79,7 +79,7 @@ struct ShardContext {
   Network& network;
   BufferPool& pool;
   const TransportSettings settings;
-  const std::string credential;
+  std::string credential;
   std::vector<PortStatus> port_statuses;
   PortLoadMeter send_loads;
   PortLoadMeter receive_loads;

@@ -88,7 +88,7 @@ class Transport::Implementation {
                      .message = account->report_limit(transport::Resource::kConnections)};
     }
     const auto existing = accepted_links_.find(hello.link_id);
-    if (existing != accepted_links_.end() && existing->second->accepts(hello)) {
+    if (existing != accepted_links_.end() && existing->second->accepts(hello, peer)) {
       existing->second->add_connection(std::move(connection), port_index, hello);
       return std::nullopt;
     }
@@ -191,11 +191,20 @@ std::unique_ptr<Link> Transport::connect(const Endpoint& endpoint, Service servi
       ->create_handle();
 }
 
+void Transport::renew_credential(const std::string& credential) {
+  if (std::exchange(implementation_->context.credential, credential) != credential) {
+    for (const auto& link : implementation_->links) {
+      link->renew_credential();
+    }
+  }
+}
+
 void Transport::revalidate_credentials() {
   for (const auto& link : implementation_->links) {
     try {
-      if (link->is_accepted()) {
-        implementation_->authenticator(link->get_hello().service, link->get_hello().credential);
+      if (link->is_accepted() &&
+          implementation_->authenticator(link->get_hello().service, link->get_hello().credential) != link->get_peer()) {
+        throw Error(ExitCode::kAccessDenied, "the link's renewed credential has another kind, tenant or identifier");
       }
     } catch (const Error& error) {
       link->close({.is_refused = error.get_exit_code() == ExitCode::kAccessDenied, .message = error.what()});

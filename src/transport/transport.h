@@ -92,6 +92,8 @@ class Transport {
   /// A shard of the map is reached through connect_to_shard, which sets `expected_shard`.
   std::unique_ptr<Link> connect(const Endpoint& endpoint, Service service, LinkHandler& handler,
                                 ShardIdentity expected_shard = {});
+  /// Presents `credential` from now on, also on the open links. It has the identity of the previous one.
+  void renew_credential(const std::string& credential);
   /// Closes the accepted links whose credential the authenticator now refuses.
   void revalidate_credentials();
 

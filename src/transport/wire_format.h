@@ -143,6 +143,7 @@ enum class RecordKind : uint8_t {
   kReclaimCredit,
   kReturnCredit,
   kCloseLink,
+  kRenewCredential,
 };
 
 struct RecordHeader {

@@ -75,6 +75,48 @@ TEST(CredentialsTest, CredentialsOfADeletedTenantAreRefused) {
   EXPECT_NO_THROW(kAuthority.verify(kAuthority.issue(CredentialKind::kAdmin, ""), map));
 }
 
+ExitCode get_verification_code(const CredentialAuthority& authority, const std::string& credential,
+                               const ClusterMap& map, int64_t wall_time_s = 0) {
+  try {
+    authority.verify(credential, map, wall_time_s);
+    return ExitCode::kSuccess;
+  } catch (const Error& error) {
+    return error.get_exit_code();
+  }
+}
+
+TEST(CredentialsTest, EachGenerationExpiresAtItsTime) {
+  const CredentialAuthority second("secret", {"second"});
+  const CredentialAuthority third("secret", {"second", "third"});
+  const ClusterMap map{.secret_expiry_times_s = {100, 200}};
+  for (const auto& [issuer, expiry_time_s] : {std::pair(kAuthority, 100), std::pair(second, 200)}) {
+    const std::string credential = issuer.issue(CredentialKind::kTap, "acme");
+    EXPECT_EQ(get_verification_code(third, credential, map, expiry_time_s - 1), ExitCode::kSuccess);
+    EXPECT_EQ(get_verification_code(third, credential, map, expiry_time_s), ExitCode::kAccessDenied);
+    EXPECT_TRUE(third.has_issued(parse_credential(credential)->credential_id));
+  }
+  EXPECT_EQ(get_verification_code(third, third.issue(CredentialKind::kTap, "acme"), map, INT64_MAX),
+            ExitCode::kSuccess);
+}
+
+TEST(CredentialsTest, EarlierSecretCannotSignForALaterGeneration) {
+  const CredentialAuthority second("secret", {"second"});
+  const ClusterMap map{.secret_expiry_times_s = {0}};
+  const CredentialAuthority forger("secret", {"secret"});
+  EXPECT_EQ(get_verification_code(second, forger.issue(CredentialKind::kAdmin, ""), map), ExitCode::kAccessDenied);
+  EXPECT_EQ(get_verification_code(second, forger.sign_node_credential(), map), ExitCode::kAccessDenied);
+}
+
+TEST(CredentialsTest, NodeWithoutTheNewSecretRefusesNobodyForGood) {
+  const CredentialAuthority second("secret", {"second"});
+  EXPECT_EQ(get_verification_code(kAuthority, second.issue(CredentialKind::kTap, "acme"), {}), ExitCode::kUnavailable);
+  EXPECT_EQ(get_verification_code(kAuthority, second.sign_node_credential(), {}), ExitCode::kSuccess);
+  EXPECT_EQ(get_verification_code(second, kAuthority.sign_node_credential(), {}), ExitCode::kSuccess);
+  const ClusterMap map{.secret_expiry_times_s = {100}};
+  EXPECT_EQ(get_verification_code(second, second.sign_node_credential(), map), ExitCode::kSuccess);
+  EXPECT_EQ(get_verification_code(second, kAuthority.sign_node_credential(), map), ExitCode::kAccessDenied);
+}
+
 TEST(CredentialsTest, TapNeedsAValidTenant) {
   EXPECT_THROW(kAuthority.issue(CredentialKind::kTap, ""), Error);
   EXPECT_THROW(kAuthority.issue(CredentialKind::kTap, "a.b"), Error);

@@ -68,7 +68,7 @@ void send_frame(FuzzedDataProvider& input, RawClient& client) {
     record_body.resize(input.ConsumeBool() ? record_body.size() : input.ConsumeIntegral<uint16_t>());
     append_bytes(body, view_object(RecordHeader{static_cast<uint32_t>(record_body.size()),
                                                 static_cast<uint32_t>(draw_number(input)),
-                                                static_cast<RecordKind>(input.ConsumeIntegralInRange(0, 10)),
+                                                static_cast<RecordKind>(input.ConsumeIntegralInRange(0, 11)),
                                                 static_cast<MessageType>(draw_number(input)), input.ConsumeBool()}));
     append_bytes(body, record_body);
   }

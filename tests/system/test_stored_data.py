@@ -46,6 +46,8 @@ def test_continues_from_stored_data(start_cluster, tmp_path, release, map_source
         # Only the first of these consumers has cursors in the sink.
         assert count_unread_bytes(cluster, "sink-cursors") < count_unread_bytes(cluster, "file-cursors")
 
+    if map_source == "etcd":
+        cluster.run("secret", "rotate", "--overlap-s", 0)
     cluster.run("send", "--stream", "finished", capture)
     for name, chunk_bytes in manifest["chunk_sizes"].items():
         cluster.run("send", "--stream", name, "--chunk-bytes", chunk_bytes, capture)

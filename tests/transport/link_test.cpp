@@ -133,6 +133,26 @@ TEST_F(LinkTest, RevokedCredentialClosesTheLink) {
   EXPECT_TRUE(link.error->is_refused);
 }
 
+TEST_F(LinkTest, RenewedCredentialKeepsTheLink) {
+  wait_for_accept();
+  client.transport.renew_credential("other");
+  simulation.run_for(100ms);
+  server.accepted_credential = "other";
+  server.transport.revalidate_credentials();
+  simulation.run_for(5s);
+  EXPECT_FALSE(link.error.has_value());
+}
+
+TEST_F(LinkTest, RenewedCredentialCannotChangeTheIdentity) {
+  wait_for_accept();
+  client.transport.renew_credential("other/acme");
+  simulation.run_for(100ms);
+  server.accepted_credential = "other";
+  server.transport.revalidate_credentials();
+  ASSERT_TRUE(simulation.run_until([&] { return link.error.has_value(); }));
+  EXPECT_TRUE(link.error->is_refused);
+}
+
 TEST_F(LinkTest, MissingServiceMayBeRetried) {
   TestLink& tap_link = client.connect(server, Service::kTap);
   ASSERT_TRUE(simulation.run_until([&] { return tap_link.error.has_value(); }));

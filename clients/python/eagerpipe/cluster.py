@@ -14,7 +14,7 @@ from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from .crc32c import compute_crc32c
 from .encoding import Error, Reader, pack
@@ -40,6 +40,7 @@ MAP_POLL_INTERVAL_S = 2.0
 _MAX_DELAY_EXTENSION_S = 2.0
 # Each map that times out doubles the next one's timeout, up to this, because abandoned maps stay in a link's queue.
 _MAX_MAP_TIMEOUT_S = 24.0
+_RENEWAL_INTERVAL_S = 1.0
 
 # In an instance, it would keep a Cluster from being pickled.
 _map_lock = create_fork_lock()
@@ -84,7 +85,9 @@ class Cluster:
 
     def __init__(self, path: str | Path, timeout_s: float = 60) -> None:
         path = Path(path, "client.toml") if Path(path).is_dir() else Path(path)
-        config = tomllib.loads(path.read_text("utf-8-sig"))
+        config = _read_config(path)
+        self._path = path.absolute() if path.is_file() else None
+        self._renewal_time = 0.0
         self.timeout_s = timeout_s
         self._credentials: dict[str, str] = config["credentials"]
         proxies = config.get("proxy", [])
@@ -114,10 +117,28 @@ class Cluster:
         return self.__dict__ | {"_map_requests": {}, "_searches": {}}
 
     def connect(self, addresses: tuple[Address, ...], service: Service, credential_kind: str) -> Link:
-        if not (credential := self._credentials.get(credential_kind) or self._credentials.get("admin")):
-            raise Error(f"the client configuration has no credentials.{credential_kind}")
-        open_link = partial(self._open_link, service=service, credential=credential)
-        return _try_addresses(_shuffle(addresses), open_link, self._delay_extension_s)
+        open_link = partial(self._open_link, service=service, credential=self._get_credential(credential_kind))
+        link = _try_addresses(_shuffle(addresses), open_link, self._delay_extension_s)
+        link.get_credential = partial(self._get_credential, credential_kind)
+        return link
+
+    def _get_credential(self, kind: str) -> str:
+        if self._path and time.monotonic() > self._renewal_time:
+            self._renewal_time = time.monotonic() + _RENEWAL_INTERVAL_S
+            self._read_renewed_credentials(self._path)
+        if not (credential := self._credentials.get(kind) or self._credentials.get("admin")):
+            raise Error(f"the client configuration has no credentials.{kind}")
+        return credential
+
+    def _read_renewed_credentials(self, path: Path) -> None:
+        """A renewed credential differs only in its signature, which begins with the generation of a later secret."""
+        with suppress(OSError, ValueError, KeyError):  # The file may be in the middle of its replacement.
+            credentials = _read_config(path)["credentials"]
+            for kind, credential in self._credentials.items():
+                claims, generation = _split_credential(credential)
+                new_claims, new_generation = _split_credential(credentials[kind])
+                if new_claims == claims and new_generation > generation:
+                    self._credentials[kind] = credentials[kind]
 
     def _open_link(self, address: Address, service: Service, credential: str) -> Link:
         start_time = time.monotonic()
@@ -290,6 +311,16 @@ def _fetch_update(link: Link, known_version: int, timeout_s: float) -> bytes:
 
 def draw_retry_delay_s() -> float:
     return random.uniform(0.02, 0.2)
+
+
+def _read_config(path: Path) -> dict[str, Any]:
+    return tomllib.loads(path.read_text("utf-8-sig"))
+
+
+def _split_credential(credential: str) -> tuple[str, int]:
+    """Returns what it claims, and the generation of the secret that has signed it."""
+    claims, _, signature = credential.rpartition(".")
+    return claims, int(signature.rpartition("-")[0] or 0)
 
 
 def _parse_address(text: str) -> Address:

@@ -74,6 +74,7 @@ class RecordKind(IntEnum):
     RECLAIM_CREDIT = 7
     RETURN_CREDIT = 8
     CLOSE_LINK = 9
+    RENEW_CREDENTIAL = 10
 
 
 class Message(NamedTuple):
@@ -105,6 +106,9 @@ class Link:
         self.silence_timeout_s = SILENCE_TIMEOUT_S
         # It is called repeatedly during a silence, and can end the link by raising OSError.
         self.handle_silence: Callable[[], None] = lambda: None
+        # The link presents its result whenever that changes.
+        self.get_credential: Callable[[], str] = lambda: credential
+        self._credential = credential
         self.inbox: deque[Message] = deque()
         self._end: Exception | None = None
         self._received_counts = {FrameKind.CONTROL: 0, FrameKind.DATA: 0}
@@ -208,6 +212,9 @@ class Link:
         """Adds arrived messages to the inbox. A closing is raised by the next call, so that they are seen."""
         if self._end:
             raise self._end
+        if (credential := self.get_credential()) != self._credential:
+            self._credential = credential
+            self._send_record(RecordKind.RENEW_CREDENTIAL, 0, 0, credential.encode())
         self._flush_output()
         try:
             # This exceeds a TLS record, so no input stays where `poll` does not see it.

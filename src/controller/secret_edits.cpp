@@ -1,0 +1,40 @@
+#include "controller/secret_edits.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+
+namespace eagerpipe {
+
+nlohmann::json retire_secrets(ClusterMap& map, const nlohmann::json& arguments) {
+  const size_t generation = arguments.at("generation");
+  const int64_t expiry_time_s = arguments.at("expiry_time_s");
+  std::vector<int64_t>& times = map.secret_expiry_times_s;
+  if (generation == 0 || generation < times.size()) {
+    throw Error(ExitCode::kBadInput,
+                fmt::format("generation is {}; expected at least {}", generation, std::max<size_t>(times.size(), 1)));
+  }
+  times.resize(generation, expiry_time_s);
+  times.back() = expiry_time_s;
+  for (int64_t& time_s : times) {
+    time_s = std::min(time_s, expiry_time_s);
+  }
+  return {{"map_version", ++map.version}, {"expiry_time_s", expiry_time_s}};
+}
+
+nlohmann::json list_refusals(const ClusterMap& map) {
+  nlohmann::json deleted_tenants = nlohmann::json::array();
+  for (const TenantInfo& tenant : map.tenants) {
+    if (map.is_tenant_deleted(tenant.name)) {
+      deleted_tenants.push_back(tenant.name);
+    }
+  }
+  return {{"revoked_ids", map.revoked_credential_ids},
+          {"deleted_tenants", deleted_tenants},
+          {"secret_expiry_times_s", map.secret_expiry_times_s}};
+}
+
+}  // namespace eagerpipe

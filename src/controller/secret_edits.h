@@ -1,0 +1,17 @@
+// The requests of docs/admin-api.md that concern the cluster's secrets. Like edit_map, they throw Error or
+// nlohmann::json::exception, and then leave `map` unchanged.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "routing/cluster_map.h"
+
+namespace eagerpipe {
+
+/// Makes the secrets before `generation` expire at `expiry_time_s`. Only the newest of them can be given more time.
+nlohmann::json retire_secrets(ClusterMap& map, const nlohmann::json& arguments);
+
+/// All that `map` says against credentials.
+nlohmann::json list_refusals(const ClusterMap& map);
+
+}  // namespace eagerpipe
