@@ -266,6 +266,7 @@ void ArchiveStore::enforce_limits(int64_t time_s) {
 
 void ArchiveStore::publish_status() {
   status_.used_bytes = ring_.get_file_bytes() + index_.get_file_bytes();
+  status_.has_unwritten_records = index_.has_unwritten_blocks();
   status_.segment_count = ring_.get_file_count();
   int64_t start_time_s = index_.get_journal().first_time_s;
   for (const auto& [number, file] : index_.get_index_files()) {

@@ -39,6 +39,8 @@ class ArchiveStore {
     /// Since when it has every payload that the log has stored, in seconds since 1970; 0 if it has none.
     int64_t start_time_s = 0;
     uint64_t expired_bytes = 0;
+    /// A write of the index has failed, so a crash would lose records.
+    bool has_unwritten_records = false;
     /// The last failure, until a write succeeds.
     std::string error;
   };

@@ -38,6 +38,7 @@ class ChunkIndex {
   uint64_t get_journal_payload_bytes() const { return journal_payload_bytes_; }
   /// Replaces the journal by an index file. Throws Error.
   void seal_journal();
+  bool has_unwritten_blocks() const { return !unwritten_blocks_.empty(); }
   /// Gives up the journal's chunks, to bound the memory while the disk fails.
   void discard_journal();
 

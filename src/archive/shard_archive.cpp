@@ -10,6 +10,8 @@ namespace {
 /// Each batch is one synced write. These two also make it rare that the log waits for one.
 constexpr size_t kMaxBatchEntryCount = 2048;
 constexpr Duration kBatchInterval = 1s;
+/// A failure of the index that outlasts this many batches costs packets, because the log must not grow for it.
+constexpr size_t kMaxRetryCount = 8;
 
 }  // namespace
 
@@ -89,8 +91,14 @@ void ShardArchive::submit_batch(std::function<void()> on_stored) {
   write_queue_->submit_job([this, batch = std::make_shared<ArchiveStore::Batch>(std::exchange(batch_, {})),
                             time_s = loop_.get_wall_time_s()] { store_.add_batch(std::move(*batch), time_s); },
                            [this, on_stored = std::move(on_stored)] {
+                             const uint64_t min_sequence = submitted_min_sequences_.front();
                              submitted_min_sequences_.pop_front();
-                             if (std::exchange(is_release_waiting_, false) && log_.retry_release) {
+                             failed_batch_count_ =
+                                 store_.get_status().has_unwritten_records ? failed_batch_count_ + 1 : 0;
+                             if (failed_batch_count_ > 0 && failed_batch_count_ <= kMaxRetryCount) {
+                               // The next batch writes them again, and their segments must outlast a crash until then.
+                               min_sequence_ = std::min(min_sequence_, min_sequence);
+                             } else if (std::exchange(is_release_waiting_, false) && log_.retry_release) {
                                log_.retry_release();
                              }
                              if (on_stored) {

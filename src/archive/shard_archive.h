@@ -42,6 +42,8 @@ class ShardArchive final : public SegmentArchive {
   /// The oldest segment that an entry of `batch_` has bytes in, and the same for each batch that is being stored.
   uint64_t min_sequence_ = UINT64_MAX;
   std::deque<uint64_t> submitted_min_sequences_;
+  /// The consecutive batches whose index records could not be written.
+  size_t failed_batch_count_ = 0;
   bool is_release_waiting_ = false;
   /// The freed segments of the recovered log, which wait for its entries.
   std::vector<std::function<void()>> early_releases_;

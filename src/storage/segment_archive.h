@@ -37,7 +37,7 @@ class SegmentArchive {
   /// Without `is_committed`, the entry may still have committed on other holders.
   virtual void add_entry(const Entry& entry, bool is_committed) = 0;
   /// Returns whether the reports that a start would rebuild from the segments up to `sequence` are stored. If not, it
-  /// stores them and calls `retry_release`, also after a failure.
+  /// calls `retry_release` once it has stored them.
   virtual bool prepare_release(uint64_t sequence) = 0;
   /// Takes the closed file of a segment that has left the log. `handler` learns whether a free file now has its name.
   /// The log may still need `unallocated_bytes` of the file system for its own files.

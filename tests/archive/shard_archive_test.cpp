@@ -172,6 +172,18 @@ TEST_F(ShardArchiveTest, ShortFileSystemAndFailingArchiveDoNotStopTheLog) {
   EXPECT_EQ(archive_->get_status()["error"], "");
 }
 
+TEST_F(ShardArchiveTest, SegmentStaysInTheLogUntilAFailedIndexWriteHasSucceeded) {
+  image_.before_archive_change = [] { throw Error(ExitCode::kFailure, "no space"); };
+  write_chunks(1);
+  const uint64_t sequence = get_sequence(store_->get_segments().get_durable_position());
+  simulation_.run_for(3s);
+  EXPECT_FALSE(archive_->prepare_release(sequence));
+  simulation_.run_for(100ms);
+  image_.before_archive_change = nullptr;
+  simulation_.run_for(2s);
+  EXPECT_TRUE(archive_->prepare_release(sequence));
+}
+
 TEST_F(ShardArchiveTest, BlockedArchiveDoesNotStopTheLog) {
   latency_ = 1h;
   restart_shard();
