@@ -101,7 +101,7 @@ identifier by which other notes cite it.
 - [How the tap resumes, spools and retries](tap-resume.md)
 - [Each input packet once, or counted](tap-input-ledger.md)
 - [One packet clock per source, and no reading during an overwrite](tap-sources.md)
-- [Input records at ingress: a design that is not built](tap-input-records.md)
+- [Input records at ingress](tap-input-records.md)
 - [Where `send` skips input, and where it reports success](tap-skip-and-success-audit.md)
 - [Paused nodes and the Python client](python-client-failover.md)
 - [Exactly-once export](export.md)

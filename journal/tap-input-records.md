@@ -1,50 +1,47 @@
-# Input records at ingress: a design that is not built
+# Input records at ingress
 
-Ingress knows each generation's head and end checksums, and one `InputMapping`. `PrefixVerifier` reconstructs inputs from up to 1,000 generations, pending aborts and local hints, and
-`rerun.py` repeats that. A directory is one input whose bytes depend on the order in which its files were read, so without its ledger it matches only if all of them are still there.
-Ten known issues under "Resuming an input" come from this. The design below records the facts instead. It was not started, because it replaces about 1,300 lines whose behavior 400 process tests fix, and a half would add a second mechanism.
+## Problem
 
-## The record
+A directory was one input whose bytes depend on the order in which its files were read. Without its ledger, as on another host or after a restore, it matched the cluster only if all of its files were still there.
+A ring therefore repeated every file that it still had. To compare more than its spool holds, the tap read the whole directory a second time in a dry run. A review proposed that ingress record each input's progress,
+and expected that to delete about 1,200 lines of the tap.
 
-One per tenant, name and **capture**: a file, a pipe or a connection. It is independent of generations.
+## What is recorded
 
-| Field | Meaning |
+A file, pipe or connection has one input per generation, and since 0.3.0 its `InputMapping` and position already are such a record: first packet, range and checksum. Only a directory lacked one.
+So each of its chunks is now preceded by `CaptureProgress`, with a key, an offset and a CRC-64 for each file that it extends.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| How does a record commit with its chunk? | In the chunk's metadata, folded into a table at each checkpoint: atomic, but lanes' rounds have no such entry, and it shares 2 KiB with the archive's label. After the acceptance: a crash in between repeats a chunk. | Before the chunk, with the generation's size after it. The record counts if the generation has reached that size, so an abort changes no record. A session's first chunk deletes the records of chunks that never arrived. |
+| Who skips a recorded file? | The reader, by importing the records into its ledger: about 60 lines. But a ring must be spooled while the cluster is unreachable, and those files would repeat. | The sender. Each spool fragment names its file's key, offset and checksum, and `CaptureFilter` reads ahead to a record's end. |
+| How are records found? | A lookup for each new file puts a round trip before it. | One listing in pages of 1,000 when the name is opened, since no other tap can add any meanwhile. |
+| What is kept under pressure? | Refusing streams, as tombstones do, would stop taps for the sake of a cache that they rarely need. | The largest names lose their oldest records, and the tap says that files may repeat. |
+
+The spool's `progress` file now also has the last acknowledgment, in the same write as the released position. It was in a separate file, whose failed write hid a later loss.
+
+## What it did not delete
+
+The dry run, the directory's cases in `PrefixVerifier` and the separate file went, about 330 lines. The filter, the listing and the split of `InputSender` added about 520, and ingress got 330. **The estimate was wrong.**
+Most of `PrefixVerifier` does not infer what a record would say. It handles:
+
+| Case | Why a record does not replace it |
 | --- | --- |
-| `key` | The offset after the first packet, and the CRC-32 there: `Fingerprint::get_key` |
-| `offset`, `packet_count`, `checksum` | The accepted prefix, in the capture's decompressed bytes |
-| `checkpoints` | As in `Fingerprint`, so that a shorter or a differing input is decided before `offset` |
-| `lost_ranges` | Ranges of the capture that a spool, an abort or a recovery has lost |
-| `is_ended` | A last chunk followed `offset` |
+| A library's generation, one of 0.2.0, or a compact tombstone | They have no offsets. A library's checksum must cover the generation's own bytes, because ingress verifies it, and clients of 0.3.0 stay supported. |
+| An input that ends within its first 4,096 bytes | Only the local hint has those bytes. Without it, a tiny shorter copy would exit 65 instead of 0, and a tiny different one would be refused. |
+| Gaps, drop counts and pending aborts | They move a checksum without bytes, or take it back. |
 
-Captures with one key and different content have separate records.
+Putting every input into the table was rejected for the first reason: the old comparison would have stayed beside the new one.
 
-## Protocol
+## Wrong guesses
 
-Both are new messages, so a 0.3.0 tap keeps working.
+- A ledger that is current seemed to need no filter. But a run that is killed halfway through a backlog leaves such a ledger, and the rest of the backlog is in the cluster.
+- With the filter always on, a file that the reader has found to differ from a longer one looked like a shorter copy of that one's record. Its fragments now say that they are distinct.
+- The preamble after a skipped range was first written before the next kept bytes. A tap that dies in between would continue the generation under another file's header, so it replaces the skipped range itself.
 
-- `InputProgress` precedes a chunk, with the new state of each capture that has bytes in it. A chunk of many small files has up to 64, and is cut there.
-- `FindInputs` has up to 256 keys, and `InputsFound` their records. It is answered after a leadership proof, as `is_query` is, and with Busy while an abort of the name is pending.
+## Details that left the manual
 
-## Ingress
-
-The progress is part of the chunk entry's metadata, so it commits with the chunk. The primary folds it into a table when a checkpoint releases the chunk, and writes blocks of records as it does tombstones.
-An abort or a recovery discards chunks, and turns their progress into lost ranges. So no tap infers a loss, and `LastGeneration` goes. Blocks expire after `ingress.tombstone_lifetime_s` without a lookup,
-and count against the tenant's tombstone share. A record takes 60 to 250 bytes.
-
-## The tap
-
-A spool's fragment gets its capture's key and offset. Resuming is one lookup and one comparison, which `DirectoryReader::find_sent_prefix` already does against the ledger. A directory looks up each key that its ledger
-lacks, and all keys if the name's last record is not the ledger's. It must still spool while the cluster is unreachable, so the sender, not the reader, skips what a record covers. That needs no dry run, because a file can be read again.
-
-This replaces `prefix_verifier`, `generation_hint`, `input_comparison`, `generation_tracker`, `dry_run` and most of `rerun.py`. The libraries' `send_chunk` treats a generation as one capture.
-
-## Generations without records
-
-Those of earlier taps have a key and an end in their `InputMapping` and position, from which ingress can derive a record when it loads them. Those of 0.2.0, and compact tombstones, have only the head's checksum, so a lookup
-needs that as a second key for one tombstone lifetime. A directory of an earlier tap uploads its ledger as records.
-
-## Order of work
-
-1. The table and the messages, with simulator tests of failover, abort, recovery and expiry.
-2. Fragments with keys; files and pipes; Python.
-3. Directories, and then the deletions.
+A connection also becomes a source of its own if its predecessor is slower than 128 kb/s. Between connections a source is quiet unless one has failed, or began with a packet over 2 s old. At a signal, a sender's clock counts as behind
+if its packets have arrived with a constant, least delay for 30 s, or for 3 s in whole records. A file that ends inside a record loses one packet when it is removed, or when the tap ends and the file is an hour old and has a
+newer one whose name differs only in digits. Interleaved files stay within 20 s of each other, and a merged interface waits up to 40 ms for an idle one. The kernel counts captured frames of unknown protocols in `rx_dropped`,
+so the tap subtracts those that are not IP or ARP. A ledger takes 500 to 1,200 bytes per present file. The rate limit allows bursts of 128 KiB, and does not count what is sent again after a lost connection.

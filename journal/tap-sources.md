@@ -27,8 +27,7 @@ File names do not identify writers: `eth0-1.pcap` and `eth1-1.pcap` differ as `r
 promised to be one stream. Unlike connections, unsent files can be read in any order, so `FileMerger` interleaves those whose times overlap. Overlap is decided by the
 first and the last packet, not the highest time, because one wrong timestamp would otherwise move the rest of its file behind the whole backlog.
 
-Files that arrive after an overlapping one was sent still split flows, with a notice. Input records at ingress ([tap-input-records.md](tap-input-records.md)) would remove
-the shared ledger, and make a stream per writer simple.
+Files that arrive after an overlapping one was sent still split flows, with a notice.
 
 ## Overwrites in place
 

@@ -88,4 +88,11 @@ std::string CaptureScanner::describe_damage() const {
   return item.damage;
 }
 
+CaptureRecordPrefix scan_record_prefix(ByteView preamble, ByteView bytes) {
+  CaptureScanner scanner;
+  scanner.scan(preamble);
+  const size_t size = scanner.scan(bytes);
+  return {size, scanner.encode_preamble(), scanner.get_headers().size()};
+}
+
 }  // namespace eagerpipe

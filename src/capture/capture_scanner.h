@@ -85,4 +85,16 @@ class CaptureScanner {
   std::string damage_;
 };
 
+/// The whole records at the start of a part of a capture.
+struct CaptureRecordPrefix {
+  size_t size = 0;
+  /// What a stream needs if it starts after them.
+  Bytes preamble;
+  /// The size of the preamble without its drop counters.
+  size_t header_bytes = 0;
+};
+
+/// `preamble` is that of `bytes`.
+CaptureRecordPrefix scan_record_prefix(ByteView preamble, ByteView bytes);
+
 }  // namespace eagerpipe

@@ -556,6 +556,9 @@ void TapStream::start_chunk() {
   if (chunk->input_mapping != nullptr) {
     channel_->send(*chunk->input_mapping);
   }
+  if (chunk->capture_progress != nullptr) {
+    channel_->send(*chunk->capture_progress);
+  }
   if (chunk->header.chunk.is_last) {
     last_sequence_ = send_sequence_;
     last_checksum_ = chunk->header.stream_checksum;

@@ -36,8 +36,9 @@ struct TapChunk {
   ChunkHeader header;
   /// Paces this attempt, except the bytes that a lost connection had already sent; 0 sends as fast as credit allows.
   double max_bytes_per_s = 0;
-  /// Precedes the header if it is not null.
+  /// Each precedes the header if it is not null.
   const InputMapping* input_mapping = nullptr;
+  const CaptureProgress* capture_progress = nullptr;
 };
 
 /// Owns a stream's data. The handler may destroy its stream in on_accepted and on_refused only.
@@ -134,8 +135,11 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
 
   /// Before the stream opens: it displaces no running tap, and StreamOpened lists the name's generations.
   void set_exclusive() { request_.is_exclusive = true; }
-  /// Before the stream opens: it only gets on_name_in_use, with the name's generations.
-  void set_query() { request_.is_query = true; }
+  /// Before the stream opens: it only gets on_name_in_use, with the name's generations or a page of its captures.
+  void set_query(uint64_t capture_cursor = 0) {
+    request_.is_query = true;
+    request_.capture_cursor = capture_cursor;
+  }
   /// Before the stream opens; see OpenStream::is_stored_input.
   void set_stored_input(bool is_stored) { request_.is_stored_input = is_stored; }
   /// Before the stream opens; see OpenStream::lanes.

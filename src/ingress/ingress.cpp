@@ -359,8 +359,9 @@ void Ingress::destroy_stream(IngressStream& stream) {
 bool Ingress::load_partition(PartitionId partition, size_t max_count) {
   LoadingPartition& loading = loading_partitions_[partition];
   return log_.visit_next_entries(partition, loading.index, max_count, [&](const EntryView& entry) {
-    if (get_ingress_entry_kind(entry.key) == IngressEntryKind::kTombstones) {
-      loading.tombstone_indexes.push_back(entry.index);
+    if (const IngressEntryKind kind = get_ingress_entry_kind(entry.key);
+        kind == IngressEntryKind::kTombstones || kind == IngressEntryKind::kCaptures) {
+      loading.block_indexes.push_back(entry.index);
       return;
     }
     const uint64_t id = entry.key & ~kEntryKindMask;
@@ -376,9 +377,11 @@ void Ingress::on_partition_acquired(PartitionId partition) {
   LoadingPartition loading = std::move(loading_partitions_.extract(partition).mapped());
   is_primary_[partition] = true;
   tombstones_.add_partition(partition);
-  for (EntryIndex index : loading.tombstone_indexes) {
-    log_.visit_next_entries(partition, --index, 1,
-                            [&](const EntryView& entry) { tombstones_.load_block(partition, entry); });
+  for (EntryIndex index : loading.block_indexes) {
+    log_.visit_next_entries(partition, --index, 1, [&](const EntryView& entry) {
+      get_ingress_entry_kind(entry.key) == IngressEntryKind::kTombstones ? tombstones_.load_block(partition, entry)
+                                                                         : captures_.load_block(partition, entry);
+    });
   }
   tombstones_.visit_tombstones(partition, [&](const Tombstone& tombstone) {
     // Released entries of a finished stream have reappeared. Without a record, finish_loading releases them again.
@@ -420,6 +423,7 @@ void Ingress::on_partition_lost(PartitionId partition) {
     destroy_stream(*stream);
   }
   tombstones_.drop_partition(partition);
+  captures_.drop_partition(partition);
   next_origin_ids_.erase(partition);
   leaderships_[partition].sessions.drain([this](TapSession& session) { opening_sessions_.push(session); });
   retry_task_.schedule();
@@ -522,10 +526,22 @@ void Ingress::run_maintenance() {
     }
     if (is_primary_[id]) {
       tombstones_.maintain_partition(id);
+      captures_.maintain_partition(id, [&](const NameKey& name) { return find_latest_generation(id, name); });
     }
   }
   log_admission_.run_maintenance(streams_by_id_);
   admission_.run_maintenance(next_delay);
+}
+
+std::optional<uint32_t> Ingress::find_latest_generation(PartitionId partition, const NameKey& name) const {
+  const std::optional<Tombstone> tombstone = tombstones_.find_latest(partition, name);
+  std::optional<uint32_t> generation = tombstone ? std::optional(tombstone->info.generation) : std::nullopt;
+  for (const IngressStream* stream : streams_by_partition_[partition]) {
+    if (const StreamInfo& info = stream->get_log().get_record().info; make_name_key(info.tenant, info.name) == name) {
+      generation = std::max(generation, std::optional(info.generation));
+    }
+  }
+  return generation;
 }
 
 bool Ingress::pack_stream(IngressStream& stream) {

@@ -11,6 +11,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "ingress/admission.h"
+#include "ingress/capture_table.h"
 #include "ingress/ingress_role.h"
 #include "ingress/ingress_stream.h"
 #include "ingress/lane_acceptor.h"
@@ -91,6 +92,7 @@ class Ingress final : public Role, LogHandler {
   /// Adds the generations of a name that this shard remembers to `reply`, oldest first and ending with `latest`.
   void list_generations(const StreamLog& latest, StreamOpened& reply) const;
   const TombstoneTable& get_tombstones() const { return tombstones_; }
+  CaptureTable& get_captures() { return captures_; }
   /// No stream of the name that this shard has forgotten or lost has had this generation, or a higher one.
   uint64_t get_unused_generation(const std::string& tenant, const std::string& name) const;
   bool has_tombstone_space(const std::string& tenant) const;
@@ -132,7 +134,8 @@ class Ingress final : public Role, LogHandler {
     EntryIndex index = 0;
     std::vector<std::unique_ptr<IngressStream>> streams;
     absl::flat_hash_map<uint64_t, IngressStream*> streams_by_id;
-    std::vector<EntryIndex> tombstone_indexes;
+    /// Of the entries that belong to no stream.
+    std::vector<EntryIndex> block_indexes;
   };
 
   /// A part of a quarantined chunk that an administrator is reading.
@@ -169,6 +172,8 @@ class Ingress final : public Role, LogHandler {
   void run_maintenance();
   void report_slow_hop(const RouteReset& reset);
   std::vector<NodeSelector::RoutedStream> list_streams(ShardId first_hop);
+  /// Nothing if the name's streams have all expired.
+  std::optional<uint32_t> find_latest_generation(PartitionId partition, const NameKey& name) const;
   /// Replaces a finished stream by its tombstone, if nothing needs it. Returns true if it has destroyed `stream`.
   bool pack_stream(IngressStream& stream);
   std::vector<IngressStream*> list_unfinished_streams() const;
@@ -213,6 +218,7 @@ class Ingress final : public Role, LogHandler {
   RecoverySlots recovery_slots_;
   ReplayBudget replay_budget_;
   TombstoneTable tombstones_;
+  CaptureTable captures_{log_, tombstones_};
   AcceptedLinks tap_links_;
   AcceptedLinks feedback_links_;
   AcceptedLinks snapshot_links_;

@@ -70,6 +70,7 @@ void StreamLog::load_entry(const EntryView& entry) {
       break;
     }
     case Kind::kTombstones:
+    case Kind::kCaptures:
       EAGERPIPE_CHECK(false);
   }
 }

@@ -26,7 +26,8 @@ enum class IngressEntryKind : uint8_t {
   kCheckpoint = 2,
   kQuarantine = 3,
   kTombstones = 4,
-  kMergePosition = 5
+  kMergePosition = 5,
+  kCaptures = 6
 };
 
 inline uint64_t make_ingress_key(uint64_t id, IngressEntryKind kind) {

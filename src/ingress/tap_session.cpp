@@ -97,6 +97,10 @@ TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
     next_mapping_ = decode<InputMapping>(item.bytes.get_bytes());
     return Outcome::kHandled;
   }
+  if (item.type == CaptureProgress::kType && is_opened_) {
+    next_progress_ = decode<CaptureProgress>(item.bytes.get_bytes());
+    return Outcome::kHandled;
+  }
   if (item.type == OpenStream::kType && stream_ == nullptr) {
     if (!channel_->begin_request()) {
       return Outcome::kWaiting;
@@ -145,6 +149,12 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
     return Outcome::kWaiting;
   }
   is_exclusive_ = request.is_query || (request.is_exclusive && !request.is_reconnect);
+  if (request.is_query && request.capture_cursor != 0) {
+    const NameKey name = make_name_key(request.tenant, request.name);
+    channel_->reply(StreamOpened{
+        .is_in_use = true, .captures = ingress_.get_captures().list_records(partition, name, request.capture_cursor)});
+    return Outcome::kHandled;
+  }
   if (request.is_query && latest == nullptr) {
     const uint64_t unused_generation = ingress_.get_unused_generation(request.tenant, request.name);
     channel_->reply(StreamOpened{.generation = static_cast<uint32_t>(unused_generation), .is_in_use = true});
@@ -356,7 +366,7 @@ std::optional<TapSession::Outcome> TapSession::check_chunk(const ChunkInfo& chun
   stream_->abandon_chunk();
   const StreamPosition& position = stream_->get_log().get_appended_position();
   if (is_discarding_ && chunk.sequence > position.next_sequence) {
-    next_mapping_.reset();
+    forget_input_records();
     return Outcome::kHandled;
   }
   if (position.is_closed || chunk.is_quarantined) {
@@ -424,17 +434,12 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   if (!grant_->covers(chunk) && !grant_->request(chunk, chunk.byte_count)) {
     return send_busy(chunk.sequence, kOverloadReason, ingress_.get_admission().draw_retry_delay());
   }
-  ReplicatedLog& log = ingress_.get_log();
   const StreamPosition& position = stream_->get_log().get_appended_position();
   if (!ingress_.may_write(*this, stream_->get_log().get_partition())) {
     return wait_until_writable();
   }
-  if (const auto mapping = std::exchange(next_mapping_, std::nullopt);
-      mapping && *mapping != stream_->get_log().get_record().input_mapping) {
-    stream_->get_log().update_record([&](StreamRecord& record) { record.input_mapping = *mapping; });
-    if (!log.is_writable(stream_->get_log().get_partition())) {
-      return wait_until_writable();
-    }
+  if (!store_input_records(chunk.sequence)) {
+    return wait_until_writable();
   }
   stream_->get_verifier().begin_chunk(checksum_kind_, position.stream_checksum, header);
   if (verify_data(payload) == Outcome::kDestroyed) {
@@ -466,23 +471,49 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
 TapSession::Outcome TapSession::add_round(const ChunkHeader& header) {
   LaneMerge& merge = *stream_->get_merge();
   const ChunkInfo& chunk = header.chunk;
-  const std::optional<InputMapping> mapping = std::exchange(next_mapping_, std::nullopt);
   if (is_discarding_ && chunk.sequence > merge.get_next_sequence()) {
+    forget_input_records();
     return Outcome::kHandled;
   }
   if (const std::string reason = merge.find_busy_reason(); !reason.empty()) {
     return reply_busy(chunk.sequence, reason);
+  }
+  if (chunk.sequence == merge.get_next_sequence() && !store_input_records(chunk.sequence)) {
+    return wait_until_writable();
   }
   if (chunk.sequence != merge.get_next_sequence() || chunk.byte_count > 0 || chunk.is_quarantined ||
       !merge.add_round(header)) {
     return reject_invalid(fmt::format("the header of round {}, which ends at offset {}, is not valid after {} rounds",
                                       chunk.sequence, chunk.offset, merge.get_next_sequence()));
   }
-  if (mapping && *mapping != stream_->get_log().get_record().input_mapping) {
-    stream_->get_log().update_record([&](StreamRecord& record) { record.input_mapping = *mapping; });
-  }
   is_discarding_ = false;
   return Outcome::kHandled;
+}
+
+bool TapSession::store_input_records(uint64_t sequence) {
+  StreamLog& log = stream_->get_log();
+  bool may_have_written = false;
+  // The first chunk of a session replaces one that an earlier session may have announced and never completed.
+  if (next_progress_ || !has_stored_records_) {
+    const StreamInfo& info = log.get_record().info;
+    const CaptureTable::NextChunk chunk{log.get_partition(), make_name_key(info.tenant, info.name), info.generation,
+                                        sequence, log.get_tap_position(stream_->get_result_position()).next_sequence};
+    if (!ingress_.get_captures().store_progress(chunk, next_progress_.value_or(CaptureProgress{}))) {
+      return false;
+    }
+    may_have_written = has_stored_records_ = true;
+  }
+  if (next_mapping_ && *next_mapping_ != log.get_record().input_mapping) {
+    log.update_record([&](StreamRecord& record) { record.input_mapping = *next_mapping_; });
+    may_have_written = true;
+  }
+  forget_input_records();
+  return !may_have_written || ingress_.get_log().is_writable(log.get_partition());
+}
+
+void TapSession::forget_input_records() {
+  next_mapping_.reset();
+  next_progress_.reset();
 }
 
 TapSession::Outcome TapSession::append_data(const Slice& data, TimePoint arrival_time) {

@@ -65,6 +65,9 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   Outcome begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload = {});
   /// Takes the header of a merged stream's round.
   Outcome add_round(const ChunkHeader& header);
+  /// Logs what the tap has said about the input of chunk `sequence`. Returns false if the chunk must wait for the log.
+  bool store_input_records(uint64_t sequence);
+  void forget_input_records();
   Outcome add_small_chunk(Slice message, TimePoint arrival_time);
   /// Call it for each item of a chunk that arrives in parts.
   void measure_transfer(bool is_chunk_complete);
@@ -111,8 +114,10 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   /// The time of the latest busy reply.
   std::optional<TimePoint> busy_time_;
   uint64_t acknowledged_count_ = 0;
-  /// It is stored when the next chunk is admitted.
+  /// They are stored when the next chunk is admitted.
   std::optional<InputMapping> next_mapping_;
+  std::optional<CaptureProgress> next_progress_;
+  bool has_stored_records_ = false;
   /// Since when the oldest item has waited for the log.
   std::optional<TimePoint> wait_start_time_;
   std::optional<TimePoint> proof_request_time_;

@@ -14,7 +14,7 @@ struct NameKey {
   uint32_t tenant_hash = 0;
   uint64_t name_hash = 0;
 
-  bool operator==(const NameKey&) const = default;
+  auto operator<=>(const NameKey&) const = default;
 };
 
 NameKey make_name_key(const std::string& tenant, const std::string& name);

@@ -8,6 +8,7 @@
 
 #include "eagerpipe/serialization.h"
 #include "eagerpipe/stream.h"
+#include "protocol/capture_records.h"
 #include "protocol/lane_messages.h"
 
 namespace eagerpipe {
@@ -56,6 +57,9 @@ struct OpenStream {
   /// Optional. For a merged stream it has only the count, which a new generation takes. For a lane it is that stream's
   /// StreamOpened::lanes, with the lane's index.
   LaneInfo lanes;
+  /// Optional, with `is_query`. Unless it is 0, the reply has this page of the name's CaptureRecords, and no list of
+  /// generations.
+  uint64_t capture_cursor = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -66,6 +70,7 @@ struct OpenStream {
     serialize_appended(archive, is_stored_input);
     serialize_appended(archive, accepts_redirects);
     serialize_appended(archive, lanes);
+    serialize_appended(archive, capture_cursor);
   }
 };
 
@@ -190,6 +195,8 @@ struct StreamOpened {
   uint64_t grant_end_offset = kUnlimitedGrant;
   /// Of `generation`.
   LaneInfo lanes;
+  /// See OpenStream::capture_cursor.
+  CapturePage captures;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -199,6 +206,7 @@ struct StreamOpened {
     serialize_appended(archive, pending_aborts);
     serialize_appended(archive, grant_end_offset);
     serialize_appended(archive, lanes);
+    serialize_appended(archive, captures);
   }
 };
 

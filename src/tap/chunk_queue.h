@@ -18,6 +18,7 @@ class ChunkQueue {
     InputPosition end;
     /// Set if the chunk changes the generation's.
     std::optional<InputMapping> mapping;
+    CaptureProgress progress;
   };
 
   ChunkQueue(ReadScheduler& scheduler, uint16_t lane_count) : scheduler_(scheduler), lane_count_(lane_count) {}

@@ -1,6 +1,5 @@
 #include "tap/chunk_source.h"
 
-#include "capture/capture_scanner.h"
 #include "client/stream_checksum.h"
 
 namespace eagerpipe {

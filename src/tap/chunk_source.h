@@ -3,8 +3,10 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <vector>
 
-#include "eagerpipe/bytes.h"
+#include "capture/capture_scanner.h"
 
 namespace eagerpipe {
 
@@ -29,10 +31,46 @@ struct InputPosition {
   }
 };
 
+/// The last acknowledgment of a source's packets, which shows later whether the cluster has lost them. Its layout is
+/// stored data.
+struct Acceptance {
+  /// GenerationHintStore::get_name_hash of the stream; 0 if there was none.
+  uint64_t name_hash = 0;
+  /// The latest history of the stream's partition in which ingress has listed the generation.
+  uint64_t history = 0;
+  /// As in StreamPosition.
+  uint64_t next_sequence = 0;
+  uint64_t byte_count = 0;
+  uint64_t checksum = 0;
+  uint32_t generation = 0;
+  /// Ingress has forgotten the generation, so it has nothing of this source to lose.
+  uint32_t is_expired = 0;
+};
+
 /// The checksum after a drop count. It has no bytes, so a position could not otherwise tell whether it is accepted.
 inline uint64_t add_drop_to_checksum(uint64_t checksum) {
   return checksum >> 32 << 32 | static_cast<uint32_t>(checksum + 1);
 }
+
+/// The part of a capture file that one fragment of a directory's spool has. This is stored data.
+struct CaptureRange {
+  /// As in Fingerprint.
+  uint64_t key = 0;
+  uint64_t offset = 0;
+  uint64_t start_checksum = 0;
+  uint64_t end_checksum = 0;
+  /// The ledger has a longer capture with this key, from which this one differs.
+  bool is_distinct = false;
+  std::string file_name;
+  /// Not serialized: where the input has the bytes.
+  uint64_t input_offset = 0;
+  uint64_t size = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(key, offset, start_checksum, end_checksum, is_distinct, file_name);
+  }
+};
 
 /// A chunk as it was cut from an input, before it has a sequence in a stream.
 struct InputChunk {
@@ -53,6 +91,8 @@ struct InputChunk {
   /// The chunk stands for damaged or missing fragments of a spool. It has no bytes, and their packets are dropped.
   /// `preamble` is that of what follows.
   bool is_gap = false;
+  /// Of a directory's fragments, in order.
+  std::vector<CaptureRange> captures;
 
   /// Whether the input's `offset` is in `bytes`, or at their end.
   bool has_offset(uint64_t offset) const { return offset >= start.offset && offset - start.offset <= bytes.size(); }
@@ -61,6 +101,10 @@ struct InputChunk {
   /// Whether this input has the same bytes as another before that one's `position`, which must be in this chunk.
   bool has_position(const InputPosition& position) const {
     return has_offset(position.offset) && compute_checksum_at(position.offset) == position.checksum;
+  }
+  /// The whole records before the input's `offset`, or all if that is later.
+  CaptureRecordPrefix scan_records_before(uint64_t offset) const {
+    return scan_record_prefix(preamble, ByteView(bytes).first(std::min(offset - start.offset, bytes.size())));
   }
   /// The offset after the input's first packet; 0 unless this chunk has that.
   uint64_t find_first_packet_end() const;
@@ -77,6 +121,8 @@ class ChunkSource {
   virtual std::optional<InputChunk> read_fragment() { return read_chunk(); }
   /// Reading starts again at the released position; for a file, at its start.
   virtual void rewind() = 0;
+  /// Reading continues at an unreleased fragment. Only a source whose chunks have `captures` needs it.
+  virtual void seek(const InputPosition& /*position*/) {}
   /// The source may forget all before `position`, which is the start or end of a chunk or fragment.
   virtual void release(const InputPosition& /*position*/) {}
   /// What this and earlier processes have released, if the source remembers it.
@@ -84,7 +130,10 @@ class ChunkSource {
   /// The source has lost that record, and takes its first remaining fragment for the next.
   virtual bool is_released_position_guessed() const { return false; }
   /// Precedes the release of packets that the cluster has got from this source.
-  virtual void record_acceptance() {}
+  virtual void record_acceptance(const Acceptance& /*acceptance*/) {}
+  virtual std::optional<Acceptance> get_acceptance() const { return std::nullopt; }
+  /// Without a ledger: whether any process has recorded one, including those of version 0.3.0.
+  virtual bool has_acceptance() const { return false; }
 
   /// No further chunk comes, although none was the last.
   virtual bool is_exhausted() const { return false; }

@@ -224,8 +224,8 @@ class DirectoryReader {
       if (sender.follows_damage()) {
         count_skipped_damage(file);
       }
-      sender.pass_bytes(turn.byte_count, [this](CaptureScanner& scanner, ByteView bytes) {
-        return writer_.write_records(scanner, bytes);
+      sender.pass_bytes(turn.byte_count, [&](CaptureScanner& scanner, ByteView bytes) {
+        return writer_.write_records(scanner, bytes, false, describe_next_range(file));
       });
       index_.record_content(file, sender);
       set_sent(file, sender.get_fingerprint());
@@ -241,6 +241,18 @@ class DirectoryReader {
       }
       index_.finish_file(file);
     }
+  }
+
+  CaptureRange describe_next_range(const File& file) const {
+    const Fingerprint& start = file.sender->get_fingerprint();
+    const uint64_t key = index_.get_record(file).seen.get_key();
+    const auto is_longer = [&](const FileRecord* other) { return other->sent.offset > start.offset; };
+    return {key,
+            start.offset,
+            start.checksum,
+            0,
+            std::ranges::any_of(ledger_.find_records(key), is_longer),
+            index_.get_record(file).name};
   }
 
   /// `times` are those of the first and the last packet that were sent of `file`.

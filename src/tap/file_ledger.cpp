@@ -7,7 +7,6 @@
 #include <cereal/types/optional.hpp>
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/sendfile.h>
 
 #include "base/files.h"
 #include "base/hash.h"
@@ -53,18 +52,6 @@ FileLedger::FileLedger(const fs::path& spool_directory)
     : path_(spool_directory / kFileName), file_(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)) {
   check_spool_operation(file_.is_valid(), "open", path_);
   load();
-  loaded_file_ = FileDescriptor(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
-  loaded_bytes_ = file_bytes_;
-}
-
-void FileLedger::copy_loaded_state(const fs::path& spool_directory) const {
-  const fs::path path = spool_directory / kFileName;
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  off_t offset = 0;
-  errno = ENOSPC;  // A short write sets none.
-  check_file_operation(
-      ::sendfile(file.get(), loaded_file_.get(), &offset, loaded_bytes_) == static_cast<ssize_t>(loaded_bytes_),
-      "write", path);
 }
 
 void FileLedger::load() {

@@ -77,9 +77,6 @@ class FileLedger {
   /// Loads or creates the ledger. Throws Error.
   explicit FileLedger(const std::filesystem::path& spool_directory);
 
-  /// Creates a ledger in `spool_directory` that lacks this process's commits. Throws Error.
-  void copy_loaded_state(const std::filesystem::path& spool_directory) const;
-
   std::filesystem::path get_directory() const { return path_.parent_path(); }
   /// At the last commit.
   const SpoolWriter::State& get_writer_state() const { return header_.writer_state; }
@@ -119,9 +116,6 @@ class FileLedger {
 
   std::filesystem::path path_;
   FileDescriptor file_;
-  /// Commits only append, and a compaction creates another file, so these bytes stay as they were loaded.
-  FileDescriptor loaded_file_;
-  uint64_t loaded_bytes_ = 0;
   uint64_t file_bytes_ = 0;
   uint64_t compacted_bytes_ = 0;
   Header header_;

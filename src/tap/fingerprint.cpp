@@ -20,7 +20,7 @@ bool has_other_step(const Fingerprint& shorter, const Fingerprint& longer) {
 
 }  // namespace
 
-uint64_t Fingerprint::compute_checksum(ByteView bytes) const {
+uint64_t extend_capture_checksum(uint64_t checksum, ByteView bytes) {
   return crc64_ecma_refl(checksum, bytes.data(), bytes.size());
 }
 

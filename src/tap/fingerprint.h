@@ -7,6 +7,9 @@
 
 namespace eagerpipe {
 
+/// `checksum` is the CRC-64 of what precedes `bytes`.
+uint64_t extend_capture_checksum(uint64_t checksum, ByteView bytes);
+
 /// Identifies the start of a capture by its content, so that it is recognized after a rename, a copy or compression.
 struct Fingerprint {
   struct Prefix {
@@ -41,7 +44,7 @@ struct Fingerprint {
   /// `bytes` follow `offset`. The other arguments describe the capture up to their end.
   void extend(ByteView bytes, uint64_t total_packet_count, uint64_t first_packet_end_offset);
   /// The checksum that extend would give.
-  uint64_t compute_checksum(ByteView bytes) const;
+  uint64_t compute_checksum(ByteView bytes) const { return extend_capture_checksum(checksum, bytes); }
   Prefix get_end() const { return {offset, packet_count, checksum}; }
   /// `prefix` must be one of this, with a packet.
   Fingerprint get_prefix(const Prefix& prefix) const;

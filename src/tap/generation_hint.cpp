@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include <fcntl.h>
-#include <fmt/core.h>
 #include <xxhash.h>
 
 #include "base/file_descriptor.h"
 #include "client/stream_checksum.h"
-#include "tap/reporter.h"
+#include "migration/tap/earlier_hints.h"
 
 namespace eagerpipe {
 namespace {
@@ -17,29 +16,15 @@ namespace fs = std::filesystem;
 
 /// Regular files have no spool, and any number of names, so their hints share this many files.
 constexpr uint64_t kFileHintCount = 65'536;
-/// Version 0.2.0 kept only the head of a name's last input, and those of regular files in this many files.
-constexpr uint64_t kReleasedFileHeadCount = 4096;
 
-Bytes read_small_file(const fs::path& path) {
+}  // namespace
+
+Bytes read_hint_file(const fs::path& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   Bytes bytes(2 * kStreamHeadBytes);
   bytes.resize(std::max<ssize_t>(::read(file.get(), bytes.data(), bytes.size()), 0));
   return bytes;
 }
-
-/// Returns whether all of `bytes` are written.
-bool write_small_file(const fs::path& path, ByteView bytes) {
-  std::error_code ignored;
-  fs::create_directories(path.parent_path(), ignored);
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  return ::write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes);
-}
-
-uint64_t hash_text(const std::string& text) {
-  return XXH64(text.data(), text.size(), 0);
-}
-
-}  // namespace
 
 void GenerationHint::extend(const InputChunk& chunk) {
   const uint64_t end_offset = std::min(chunk.start.offset + chunk.bytes.size(), kStreamHeadBytes);
@@ -56,15 +41,14 @@ void GenerationHint::extend(const InputChunk& chunk) {
   }
 }
 
-GenerationHintStore::GenerationHintStore(fs::path stream_directory, const std::string& label, bool is_directory,
-                                         UnsavedGenerations& unsaved_generations)
-    : stream_directory_(std::move(stream_directory)),
-      stream_hash_(hash_text(stream_directory_.filename().string() + label)),
-      is_directory_(is_directory),
-      unsaved_generations_(unsaved_generations) {}
+GenerationHintStore::GenerationHintStore(fs::path stream_directory, const std::string& label)
+    : stream_directory_(std::move(stream_directory)) {
+  const std::string text = stream_directory_.filename().string() + label;
+  name_hash_ = XXH64(text.data(), text.size(), 0);
+}
 
 fs::path GenerationHintStore::get_path(uint32_t generation, bool is_live) const {
-  const uint64_t id = stream_hash_ + generation;
+  const uint64_t id = name_hash_ + generation;
   return is_live ? stream_directory_ / "hints-v1" / std::to_string(id % StreamOpened::kMaxGenerationCount)
                  : stream_directory_.parent_path() / "file-hints-v1" / std::to_string(id % kFileHintCount);
 }
@@ -72,8 +56,8 @@ fs::path GenerationHintStore::get_path(uint32_t generation, bool is_live) const 
 std::vector<GenerationHint> GenerationHintStore::load_hints(uint32_t generation) const {
   std::vector<GenerationHint> hints;
   for (const bool is_live : {true, false}) {
-    const Bytes bytes = read_small_file(get_path(generation, is_live));
-    const Bytes id = encode(stream_hash_ + generation);
+    const Bytes bytes = read_hint_file(get_path(generation, is_live));
+    const Bytes id = encode(name_hash_ + generation);
     try {
       if (to_text(bytes).starts_with(to_text(id))) {
         hints.push_back(decode<GenerationHint>(ByteView(bytes).subspan(id.size())));
@@ -81,44 +65,26 @@ std::vector<GenerationHint> GenerationHintStore::load_hints(uint32_t generation)
     } catch (const FormatError&) {  // A crash has cut its write short.
     }
   }
-  const std::string head_index = std::to_string(hash_text(stream_directory_.filename()) % kReleasedFileHeadCount);
-  for (const fs::path& path :
-       {stream_directory_ / "head", stream_directory_.parent_path() / "file-heads" / head_index}) {
-    hints.push_back({.head = read_small_file(path)});
+  for (Bytes& head : load_earlier_heads(stream_directory_)) {
+    hints.push_back({.head = std::move(head)});
   }
   return hints;
 }
 
 void GenerationHintStore::save_hint(uint32_t generation, const GenerationHint& hint, bool is_live) const {
-  if (std::error_code ignored; !is_live) {
+  std::error_code ignored;
+  if (!is_live) {
     fs::remove(get_path(generation, true), ignored);
   }
-  write_small_file(get_path(generation, is_live), encode(stream_hash_ + generation, hint));
+  const fs::path path = get_path(generation, is_live);
+  fs::create_directories(path.parent_path(), ignored);
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  const Bytes bytes = encode(name_hash_ + generation, hint);
+  std::ignore = ::write(file.get(), bytes.data(), bytes.size());
 }
 
-fs::path GenerationHintStore::get_last_generation_path() const {
-  return stream_directory_ / "hints-v1" / ((is_directory_ ? "last-" : "last-pipe-") + std::to_string(stream_hash_));
-}
-
-std::optional<LastGeneration> GenerationHintStore::load_last_generation() const {
-  if (const auto entry = unsaved_generations_.find(get_last_generation_path()); entry != unsaved_generations_.end()) {
-    return entry->second;
-  }
-  try {
-    return decode<LastGeneration>(read_small_file(get_last_generation_path()));
-  } catch (const FormatError&) {  // There is none, or a crash has cut its write short.
-    return std::nullopt;
-  }
-}
-
-void GenerationHintStore::save_last_generation(const LastGeneration& last) const {
-  const fs::path path = get_last_generation_path();
-  if (write_small_file(path, encode(last))) {
-    unsaved_generations_.erase(path);
-  } else if (unsaved_generations_.insert_or_assign(path, last).second) {
-    Reporter::print_notice(fmt::format(
-        "cannot write {}; until that succeeds, a later run may not report a loss of accepted data", path.string()));
-  }
+std::optional<Acceptance> GenerationHintStore::load_earlier_acceptance(bool is_directory) const {
+  return eagerpipe::load_earlier_acceptance(stream_directory_, name_hash_, is_directory);
 }
 
 }  // namespace eagerpipe

@@ -8,26 +8,24 @@ namespace {
 using Result = InputComparison::Result;
 using Verdict = PrefixVerifier::Verdict;
 
-constexpr std::string_view kShorterCause = "the input starts like an earlier generation, but is shorter";
-constexpr std::string_view kShorterAdvice = "it is not sent; if it differs, use another --stream";
-
 }  // namespace
 
 PrefixVerifier create_verifier(const SenderOptions& options, const StreamOpened& opened) {
   return {opened.generations, [&options](uint32_t generation) { return options.hint_store.load_hints(generation); },
-          options.is_directory, opened.input_mappings, opened.pending_aborts};
+          opened.input_mappings, opened.pending_aborts};
 }
 
 InputComparison::InputComparison(const SenderOptions& options, ChunkSource& source, const StreamOpened& opened,
-                                 bool is_renaming)
+                                 bool is_renaming, std::set<uint32_t> recorded_generations)
     : options_(options),
       source_(source),
       verifier_(create_verifier(options, opened)),
-      generation_(opened.generation),
-      has_chunks_(opened.position.next_sequence > 0),
+      opened_(opened),
+      recorded_generations_(std::move(recorded_generations)),
       is_renaming_(is_renaming) {}
 
 Result InputComparison::add_fragment(const InputChunk& fragment) {
+  has_ledger_history_ |= !verifier_.has_fragment() && fragment.start.offset > 0;
   verified_position_ = fragment.end;
   data_end_ = fragment.is_gap && fragment.start.offset == fragment.end.offset ? fragment.start : fragment.end;
   const Verdict verdict = verifier_.add_fragment(fragment);
@@ -45,37 +43,25 @@ Result InputComparison::handle_idle_source(bool is_full) {
   if (may_leave || (is_rest_new && verifier_.needs_head())) {
     return apply_verdict(Verdict::kSendRest);
   }
-  if (is_full && verified_position_.offset >= kStreamHeadBytes) {  // Less fills only a full file system.
-    return handle_full_source();
+  if (!is_full || verified_position_.offset < kStreamHeadBytes) {  // Less fills only a full file system.
+    return Result::kUndecided;
   }
+  if (options_.is_directory || !verifier_.has_equal_packet()) {
+    return apply_verdict(Verdict::kSendRest);
+  }
+  if (verifier_.has_pending_abort()) {
+    return Result::kAwaitsAborts;
+  }
+  // The input probably repeats a generation, and only its later bytes can show that.
+  source_.release(discarded_position_ = verified_position_);
   return Result::kUndecided;
 }
 
-Result InputComparison::handle_full_source() {
-  const std::optional<DryRunResult>& result = options_.dry_run_result;
-  if (verifier_.has_pending_abort() && verifier_.has_equal_packet()) {
-    return Result::kAwaitsAborts;
-  }
-  // A pipe cannot be read again. A directory can, so none of its files is discarded before it is compared.
-  if (options_.is_dry_run || (options_.is_directory ? result && verified_position_.offset <= result->accepted_offset
-                                                    : verifier_.has_equal_packet())) {
-    source_.release(verified_position_);
-    discarded_position_ = verified_position_;
-    return Result::kUndecided;
-  }
-  if (options_.is_directory && !result) {
-    return Result::kNeedsDryRun;
-  }
-  if (verifier_.has_ledger_history()) {
-    return apply_verdict(verifier_.finish());
-  }
-  if (result && result->is_shorter) {
-    throw Error(ExitCode::kBadInput, options_.describe(fmt::format("{}; {}", kShorterCause, kShorterAdvice)));
-  }
-  return apply_verdict(Verdict::kSendRest);
-}
-
 Result InputComparison::apply_verdict(Verdict verdict) {
+  // A directory's files are compared one by one while they are sent.
+  if (verdict == Verdict::kShorter && options_.is_directory && (has_ledger_history_ || !has_unrecorded_files())) {
+    verdict = Verdict::kSendRest;
+  }
   if (verifier_.depends_on_pending_abort(verdict)) {
     return Result::kAwaitsAborts;
   }
@@ -91,14 +77,14 @@ Result InputComparison::apply_verdict(Verdict verdict) {
   if (verdict == Verdict::kUndecided) {
     return Result::kUndecided;
   }
-  if (options_.is_dry_run) {
-    return Result::kNothingToSend;
-  }
   report_incomplete_generation();
   if (verdict == Verdict::kSpoolBehindCluster) {
     skip_spool_behind_cluster();
   } else if (verdict != Verdict::kSendRest) {
-    verdict == Verdict::kShorter ? withhold_input() : source_.release(verified_position_);
+    if (verdict == Verdict::kShorter) {
+      withhold_input();
+    }
+    source_.release(verified_position_);
     return Result::kNothingToSend;
   }
   if (verdict == Verdict::kSendRest && !is_renaming_) {
@@ -109,7 +95,7 @@ Result InputComparison::apply_verdict(Verdict verdict) {
 
 void InputComparison::report_incomplete_generation() {
   if (const std::optional<uint32_t> generation =
-          verifier_.find_incomplete_generation(options_.earlier_match.record_offset)) {
+          verifier_.find_incomplete_generation(options_.accepted.match.record_offset)) {
     options_.report_failure(
         {ExitCode::kUnavailable,
          options_.describe(fmt::format("generation {} lacks a part of this input, which was lost and is not "
@@ -119,12 +105,9 @@ void InputComparison::report_incomplete_generation() {
 }
 
 void InputComparison::withhold_input() {
-  const std::string cause =
-      options_.describe(verifier_.is_ledger_stale()
-                            ? "the spool is older than the cluster's stream, which may have its unacknowledged packets"
-                            : kShorterCause);
+  const std::string cause = options_.describe("the input starts like an earlier generation, but is shorter");
   if (!options_.is_live) {
-    options_.report_failure({ExitCode::kBadInput, fmt::format("{}; {}", cause, kShorterAdvice)});
+    options_.report_failure({ExitCode::kBadInput, cause + "; it is not sent; if it differs, use another --stream"});
     return;
   }
   if (const uint64_t count = count_discarded_packets()) {
@@ -132,11 +115,10 @@ void InputComparison::withhold_input() {
                                                               "not kept; if it differs, use another --stream",
                                                               cause, count)});
   }
-  const InputPosition& end = verifier_.get_uncompared_end();
-  if (const std::string path = options_.uncompared_inputs.save_input(source_, end, true); !path.empty()) {
+  if (const std::string path = options_.uncompared_inputs.save_input(source_, verified_position_, true);
+      !path.empty()) {
     Reporter::print_notice(fmt::format("{}; what cannot be compared is kept in {}", cause, path));
   }
-  source_.release(end);
 }
 
 void InputComparison::skip_spool_behind_cluster() {
@@ -154,6 +136,14 @@ uint64_t InputComparison::count_discarded_packets() const {
   return discarded_position_.index > matched.index ? discarded_position_.packet_count - matched.packet_count : 0;
 }
 
+bool InputComparison::has_unrecorded_files() const {
+  return std::ranges::any_of(opened_.generations, [this](const GenerationState& state) {
+    return state.generation > verifier_.get_match().generation && state.position.byte_count > 0 &&
+           !recorded_generations_.contains(state.generation) &&
+           (!has_ledger_history_ || have_equal_heads(state.position.stream_checksum, verified_position_.checksum));
+  });
+}
+
 void InputComparison::report_uncertainty() {
   if (const uint64_t count = count_discarded_packets()) {
     dropped_count_ = count;
@@ -164,16 +154,10 @@ void InputComparison::report_uncertainty() {
                                        "file or with another --stream",
                                        dropped_count_))});
   }
-  if (options_.may_lack_ledger && !verifier_.has_ledger_history() && verifier_.get_match().generation != generation_ &&
-      has_chunks_) {
+  if (options_.is_directory && options_.may_lack_ledger && has_unrecorded_files()) {
     Reporter::print_notice(
-        options_.describe("the name has earlier generations, but --spool-directory has no ledger of them; "
-                          "any file that they already have is repeated"));
-  }
-  if (verifier_.is_ledger_stale()) {
-    Reporter::print_notice(options_.describe(
-        "the ledger in --spool-directory is older than the cluster's stream, whose later bytes do not match "
-        "the files that the ledger lacks; those are sent, and any that the cluster already has is repeated"));
+        options_.describe("--spool-directory has no ledger of some generations, and ingress has no record of all their "
+                          "files; any such file that is still present is repeated"));
   } else if (verifier_.is_position_unknown() && source_.is_released_position_guessed()) {
     options_.report_failure(
         {ExitCode::kFailure,

@@ -15,11 +15,12 @@ class InputComparison {
     kNothingToSend,
     /// The result depends on an abort that waits for the sink.
     kAwaitsAborts,
-    kNeedsDryRun,
   };
 
   /// With `is_renaming`, the comparison only finds where a sender under another name must start.
-  InputComparison(const SenderOptions& options, ChunkSource& source, const StreamOpened& opened, bool is_renaming);
+  /// `recorded_generations` have CaptureRecords of all their files.
+  InputComparison(const SenderOptions& options, ChunkSource& source, const StreamOpened& opened, bool is_renaming,
+                  std::set<uint32_t> recorded_generations);
 
   const PrefixVerifier& get_verifier() const { return verifier_; }
   /// `fragment` is the source's next.
@@ -32,10 +33,8 @@ class InputComparison {
   }
   /// After kSendRest: the packets that the source had to release, and that no generation has.
   uint64_t get_dropped_count() const { return dropped_count_; }
-  DryRunResult get_dry_run_result() const { return {verifier_.get_match().offset, verifier_.has_candidates()}; }
 
  private:
-  Result handle_full_source();
   Result apply_verdict(PrefixVerifier::Verdict verdict);
   /// Keeps and reports the input that a generation may have.
   void withhold_input();
@@ -43,15 +42,18 @@ class InputComparison {
   void skip_spool_behind_cluster();
   uint64_t count_discarded_packets() const;
   void report_uncertainty();
+  /// A generation after the match may have files of this directory, and has no records that say so.
+  bool has_unrecorded_files() const;
   void report_incomplete_generation();
 
   const SenderOptions& options_;
   ChunkSource& source_;
   PrefixVerifier verifier_;
-  /// The opened generation, and whether it has a chunk.
-  uint32_t generation_;
-  bool has_chunks_;
+  const StreamOpened& opened_;
+  std::set<uint32_t> recorded_generations_;
   bool is_renaming_;
+  /// The source had released its start before the comparison.
+  bool has_ledger_history_ = false;
   /// The end of the fragments that the verifier has passed, and of those that a full source had to release unverified.
   InputPosition verified_position_;
   InputPosition discarded_position_;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "client/stream_checksum.h"
 #include "tap/content_reader.h"
+#include "tap/loss_check.h"
 #include "tap/reporter.h"
 
 namespace eagerpipe {
@@ -14,8 +14,6 @@ constexpr Duration kNameInUseTimeout = 5s;
 /// The other tap may be this host's predecessor, whose failure ingress notices only after up to 30 s on a slow link.
 constexpr Duration kOwnNameInUseTimeout = 40s;
 constexpr Duration kStallTime = 3s;
-/// A splitter remembers only the fragments and timestamps of recent packets.
-constexpr uint64_t kSplitterHistoryBytes = 64U << 20;
 
 ExitCode get_exit_code(StreamRefused::Cause cause) {
   switch (cause) {
@@ -43,6 +41,9 @@ InputSender::InputSender(TapClient& client, ReadScheduler& scheduler, ChunkSourc
 }
 
 void InputSender::open_stream() {
+  writer_.emplace(scheduler_, source_, options_,
+                  LaneSender::Handlers{[this](const StreamRefused& refusal) { on_refused(refusal); },
+                                       [this](const Busy& busy) { on_busy(busy); }});
   stream_.emplace(client_, options_.stream.tenant, options_.stream.name, static_cast<TapStreamHandler&>(*this));
   options_.only_compares || state_ == State::kAwaitingAborts ? stream_->set_query() : stream_->set_exclusive();
   stream_->set_stored_input(!options_.is_live);
@@ -50,8 +51,7 @@ void InputSender::open_stream() {
 }
 
 void InputSender::request_turn() {
-  const bool may_send = state_ == State::kSending && (needs_next_generation_ || !queue_.get_position().is_closed);
-  if (state_ == State::kComparing || (may_send && queue_.needs_chunk())) {
+  if (state_ == State::kComparing || (state_ == State::kSending && writer_->needs_chunk())) {
     scheduler_.request_turn(*this);
   }
 }
@@ -64,7 +64,7 @@ std::string InputSender::describe_wait() const {
   if (state_ == State::kAwaitingAborts) {
     return options_.describe("the abort of a generation that may have this input waits for the sink");
   }
-  if (state_ == State::kEnded || (state_ != State::kOpening && queue_.is_empty())) {
+  if (state_ == State::kEnded || (state_ > State::kListing && writer_->get_queue().is_empty())) {
     return {};
   }
   const std::string& reason = stream_->get_wait_reason();
@@ -96,16 +96,12 @@ size_t InputSender::run_turn() {
 void InputSender::on_opened(const StreamOpened& opened) {
   record_activity();
   rename_time_.reset();
-  const bool is_created = std::exchange(is_opening_next_generation_, false) && opened.position.next_sequence == 0;
-  generation_ = opened.generation;
-  lane_info_ = opened.lanes;
-  lanes_.reset();
-  queue_.reset(opened.position);
-  if (is_created) {
+  writer_->open_generation(opened);
+  if (std::exchange(is_opening_next_generation_, false) && opened.position.next_sequence == 0) {
     state_ = State::kSending;
     request_turn();
   } else {
-    start_comparison(opened);
+    list_captures(opened);
   }
 }
 
@@ -129,201 +125,127 @@ void InputSender::on_name_in_use(const StreamOpened& opened) {
         now + (create_verifier(options_, opened).has_latest_hint() ? kOwnNameInUseTimeout : kNameInUseTimeout);
   }
   if (rename_time_ && now >= *rename_time_ && !std::exchange(is_renaming_, true)) {
-    start_comparison(opened);
+    list_captures(opened);
   }
 }
 
-void InputSender::start_comparison(const StreamOpened& opened) {
+void InputSender::list_captures(const StreamOpened& opened) {
+  opened_ = opened;
+  state_ = State::kListing;
+  const auto has_bytes = [](const GenerationState& state) { return state.position.byte_count > 0; };
+  if (options_.is_directory && (std::ranges::any_of(opened.generations, has_bytes) || !opened.pending_aborts.empty())) {
+    listing_.emplace(client_, scheduler_.get_loop(), options_, opened_, [this] {
+      if (state_ == State::kListing) {
+        listing_->refusal ? on_refused(*listing_->refusal) : start_comparison();
+      }
+    });
+  } else {
+    start_comparison();
+  }
+}
+
+void InputSender::start_comparison() {
   source_.rewind();
-  comparison_.emplace(options_, source_, opened, is_renaming_);
-  tracker_.report_losses(opened, comparison_->get_verifier(), source_.get_released_position(), stream_->get_history());
+  comparison_.emplace(options_, source_, opened_, is_renaming_,
+                      listing_ && !listing_->is_incomplete ? listing_->recorded_generations : std::set<uint32_t>());
+  const std::string loss =
+      find_released_loss(options_, source_, opened_, comparison_->get_verifier(), stream_->get_history());
+  if (!loss.empty() && !std::exchange(has_reported_loss_, true)) {
+    options_.report_loss(options_.describe(loss));
+  } else if (loss.empty() && !opened_.generations.empty() && opened_.generations.back().has_lost_data) {
+    Reporter::print_notice(options_.describe(
+        fmt::format("generation {} lost data; input after its first {} bytes is sent again where this tap still has it",
+                    opened_.generation, opened_.position.byte_count)));
+  }
   // A file is first read for sending if there is nothing to compare it with.
-  const bool is_new_name = opened.generations.size() == 1 && opened.position.next_sequence == 0 &&
-                           !options_.earlier_match.generation && opened.lanes.count == options_.lane_count &&
-                           !opened.position.is_closed;
+  const bool is_new_name = opened_.generations.size() == 1 && opened_.position.next_sequence == 0 &&
+                           !options_.accepted.match.generation && opened_.lanes.count == options_.lane_count &&
+                           !opened_.position.is_closed;
   state_ = is_new_name && !is_renaming_ && !options_.is_live ? State::kSending : State::kComparing;
   request_turn();
 }
 
 size_t InputSender::compare_fragment() {
+  using Result = InputComparison::Result;
   if (is_renaming_) {
     stream_.reset();
   }
   const PrefixVerifier& verifier = comparison_->get_verifier();
   const bool is_full = verifier.has_fragment() && source_.is_full();
   const std::optional<InputChunk> fragment = source_.read_fragment();
-  if (!fragment) {
-    apply_result(comparison_->handle_idle_source(is_full));
-    return 0;
+  if (fragment) {
+    scheduler_.counters.activity_count += fragment->bytes.size();
+    if (!verifier.has_fragment()) {
+      writer_->hint = verifier.find_hint(fragment->start);
+    }
+    writer_->inspect_chunk(*fragment);
   }
-  scheduler_.counters.activity_count += fragment->bytes.size();
-  if (!verifier.has_fragment()) {
-    tracker_.hint = verifier.find_hint(fragment->start);
+  const Result result = fragment ? comparison_->add_fragment(*fragment) : comparison_->handle_idle_source(is_full);
+  if (result == Result::kAwaitsAborts) {
+    wait_for_aborts();
+  } else if (result == Result::kNothingToSend || (result == Result::kSendRest && is_renaming_)) {
+    end(result == Result::kSendRest ? SendOutcome::kNameInUse : SendOutcome::kSent);
+  } else if (result == Result::kSendRest) {
+    writer_->resume_after(verifier, comparison_->get_dropped_count());
+    state_ = State::kSending;
   }
-  inspect_chunk(*fragment);
-  apply_result(comparison_->add_fragment(*fragment));
-  request_turn();
-  return fragment->bytes.size();
+  if (fragment || result == Result::kSendRest) {
+    request_turn();
+  }
+  return fragment ? fragment->bytes.size() : 0;
 }
 
-void InputSender::apply_result(InputComparison::Result result) {
-  switch (result) {
-    case InputComparison::Result::kUndecided:
-      break;
-    case InputComparison::Result::kSendRest:
-      is_renaming_ ? end(SendOutcome::kNameInUse) : start_sending();
-      break;
-    case InputComparison::Result::kNothingToSend:
-      end();
-      break;
-    case InputComparison::Result::kAwaitsAborts:
-      // The name is left to other taps, and queried until no abort is pending. The comparison then starts again.
-      state_ = State::kAwaitingAborts;
-      is_renaming_ = false;
-      rename_time_.reset();
-      open_stream();
-      break;
-    case InputComparison::Result::kNeedsDryRun:
-      end(SendOutcome::kNeedsDryRun);
-      break;
-  }
-}
-
-void InputSender::start_sending() {
-  const PrefixVerifier::Match& match = comparison_->get_verifier().get_match();
-  const StreamPosition& position = queue_.get_position();
-  InputMapping& mapping = tracker_.hint.mapping;
-  queue_.add_dropped_packets(comparison_->get_dropped_count());
-  // A generation keeps its lane count.
-  const bool has_other_lanes = lane_info_.count != options_.lane_count;
-  const bool is_continued = match.generation == generation_ && !position.is_closed && !has_other_lanes;
-  const InputMapping continued = is_continued ? comparison_->get_verifier().get_latest_mapping() : InputMapping{};
-  mapping = continued.first_packet_end > 0 ? continued : mapping;
-  mapping.start_offset = continued.start_offset;
-  mapping.has_gap = continued.has_gap;
-  mapping.had_predecessor =
-      is_continued && position.byte_count > 0 ? continued.had_predecessor : match.generation && match.record_offset > 0;
-  resume_offset_ = is_continued ? match.offset : match.record_offset;
-  resume_checksum_ = is_continued ? match.checksum : match.record_checksum;
-  if (options_.earlier_match.record_offset > resume_offset_) {
-    resume_offset_ = options_.earlier_match.record_offset;
-    resume_checksum_ = options_.earlier_match.record_checksum;
-  }
-  needs_next_generation_ = !is_continued && (position.next_sequence > 0 || position.is_closed || has_other_lanes);
-  source_.rewind();
-  state_ = State::kSending;
-  request_turn();
+void InputSender::wait_for_aborts() {
+  state_ = State::kAwaitingAborts;
+  is_renaming_ = false;
+  rename_time_.reset();
+  // The next listing has the records that remain.
+  std::erase_if(options_.accepted.captures, [](const auto& entry) { return entry.second.is_abort_pending; });
+  open_stream();
 }
 
 size_t InputSender::send_chunk() {
-  std::optional<InputChunk> chunk = source_.read_chunk();
-  if (!chunk) {
-    if (source_.is_exhausted() && queue_.is_empty()) {
+  size_t read_bytes = 0;
+  switch (writer_->queue_chunk(read_bytes)) {
+    case GenerationWriter::Result::kContinues:
+      stream_->wake();
+      request_turn();
+      break;
+    case GenerationWriter::Result::kWaits:
+      break;
+    case GenerationWriter::Result::kNeedsNextGeneration:
+      state_ = State::kOpening;
+      is_opening_next_generation_ = true;
+      stream_->open_next_generation();
+      break;
+    case GenerationWriter::Result::kAwaitsAborts:
+      wait_for_aborts();
+      break;
+    case GenerationWriter::Result::kEnded:
       end();
-    }
-    return 0;
+      break;
   }
-  const size_t byte_count = chunk->bytes.size();
-  inspect_chunk(*chunk);
-  const bool has_rest = skip_accepted_bytes(*chunk);
-  const bool has_content = !chunk->bytes.empty() || chunk->dropped_packet_count > 0 || queue_.has_unsent_drops() ||
-                           (chunk->is_last && chunk->end.offset == 0);
-  if (!has_rest || (needs_next_generation_ && !has_content)) {
-    scheduler_.counters.activity_count += byte_count;
-    source_.release(chunk->end);
-    if (chunk->is_last) {
-      end();
-    }
-  } else if (std::exchange(needs_next_generation_, false)) {
-    source_.rewind();
-    state_ = State::kOpening;
-    is_opening_next_generation_ = true;
-    stream_->open_next_generation();
-  } else {
-    if (queue_.get_position().byte_count == 0) {
-      tracker_.hint.mapping.start_offset = chunk->start.offset;
-    }
-    tracker_.hint.mapping.has_gap |= chunk->is_gap && chunk->end.offset > chunk->start.offset;
-    if (chunk->is_gap) {
-      Reporter::print_notice(options_.describe(
-          fmt::format("the spool is damaged or incomplete; {} packets are dropped", chunk->dropped_packet_count)));
-    }
-    uint64_t sequence = queue_.get_position().next_sequence;
-    ChunkQueue::Chunk& queued = queue_.push_chunk(std::move(*chunk), source_.is_exhausted());
-    tracker_.record_chunk(generation_, queue_.get_position().byte_count, stream_->get_history(), queued);
-    for (; options_.lane_count > 1 && sequence < queue_.get_position().next_sequence; ++sequence) {
-      ChunkQueue::Chunk& round = queue_.get_chunk(sequence);
-      require_lanes().send_round(round.header.chunk, std::move(round.bytes));
-    }
-    stream_->wake();
-  }
-  request_turn();
-  return byte_count;
+  return read_bytes;
 }
 
-LaneSender& InputSender::require_lanes() {
-  if (!lanes_) {
-    lanes_.emplace(scheduler_.get_loop(), options_.lane_loops, options_.stream.tenant, lane_info_,
-                   options_.max_bytes_per_s,
-                   LaneSender::Handlers{[this](const StreamRefused& refusal) { on_refused(refusal); },
-                                        [this](const Busy& busy) { on_busy(busy); }});
-  }
-  return *lanes_;
-}
-
-bool InputSender::skip_accepted_bytes(InputChunk& chunk) {
-  if (options_.lane_count > 1 && !needs_next_generation_ && queue_.get_position().byte_count > 0 &&
-      chunk.end.offset + kSplitterHistoryBytes >= resume_offset_) {
-    // The splitter of a continued generation needs its file headers, and learns the rest from the skipped bytes.
-    if (!lanes_) {
-      require_lanes().skip_input(chunk.preamble);
-    }
-    if (chunk.start.offset < resume_offset_) {
-      const ByteView skipped =
-          ByteView(chunk.bytes).first(std::min(chunk.bytes.size(), resume_offset_ - chunk.start.offset));
-      lanes_->skip_input({skipped.begin(), skipped.end()});
-    }
-  }
-  if (chunk.start.offset >= resume_offset_) {
-    return true;
-  }
-  // A file is read again after its comparison, and may have been overwritten since.
-  if (!options_.is_live && (chunk.end.offset >= resume_offset_ || chunk.is_last) &&
-      (!chunk.has_offset(resume_offset_) || chunk.compute_checksum_at(resume_offset_) != resume_checksum_)) {
-    throw Error(ExitCode::kFailure, options_.describe("the file was overwritten while it was compared; send it again"));
-  }
-  if (chunk.end.offset <= resume_offset_ && !chunk.is_last && chunk.dropped_packet_count == 0) {
-    return false;
-  }
-  const size_t size = std::min<uint64_t>(chunk.bytes.size(), resume_offset_ - chunk.start.offset);
-  chunk.preamble = scan_record_prefix(chunk, size).preamble;
-  chunk.start.checksum =
-      extend_stream_checksum(chunk.start.checksum, chunk.start.offset, ByteView(chunk.bytes).first(size));
-  chunk.start.offset += size;
-  chunk.bytes.erase(chunk.bytes.begin(), chunk.bytes.begin() + static_cast<ptrdiff_t>(size));
-  return true;
-}
-
-void InputSender::inspect_chunk(const InputChunk& chunk) {
-  tracker_.hint.extend(chunk);
-  options_.uncompared_inputs.remove_prefixes(chunk);
-  options_.handle_read(chunk);
+AcceptedInput InputSender::take_accepted_input() {
+  options_.accepted.match = std::ranges::max(comparison_->get_verifier().get_match(), options_.accepted.match, {},
+                                             &PrefixVerifier::Match::record_offset);
+  // This name's aborts are not awaited under the next.
+  std::erase_if(options_.accepted.captures, [](const auto& entry) { return entry.second.is_abort_pending; });
+  return std::move(options_.accepted);
 }
 
 std::optional<TapChunk> InputSender::start_chunk(uint64_t sequence) {
-  const ChunkQueue::Chunk* const chunk = queue_.start_chunk(sequence);
-  if (chunk == nullptr) {
-    return std::nullopt;
+  const std::optional<TapChunk> chunk = writer_->start_chunk(sequence);
+  if (chunk) {
+    request_turn();
   }
-  unread_ = chunk->bytes;
-  request_turn();
-  return TapChunk{lanes_ ? make_round_header(chunk->header) : chunk->header, options_.max_bytes_per_s,
-                  chunk->mapping ? &*chunk->mapping : nullptr};
+  return chunk;
 }
 
 size_t InputSender::read_chunk(MutableByteView destination) {
-  std::copy_n(unread_.data(), destination.size(), destination.data());
-  unread_ = unread_.subspan(destination.size());
+  writer_->read_chunk(destination);
   // Only a paced chunk can take long; otherwise resends would hide a stall.
   scheduler_.counters.activity_count += options_.max_bytes_per_s > 0 && stream_->get_wait_reason().empty() ? 1 : 0;
   return destination.size();
@@ -331,21 +253,9 @@ size_t InputSender::read_chunk(MutableByteView destination) {
 
 void InputSender::on_accepted(uint64_t next_sequence) {
   record_activity();
-  while (const std::optional<ChunkQueue::Chunk> chunk = queue_.pop_accepted_chunk(next_sequence)) {
-    scheduler_.counters.accepted_bytes += chunk->header.chunk.byte_count;
-    if (options_.is_live && chunk->header.chunk.sequence + 1 == next_sequence) {
-      tracker_.record_acceptance(generation_, stream_->get_history(), *chunk);
-    }
-    if (chunk->end.packet_count > 0) {
-      source_.record_acceptance();
-    }
-    source_.release(chunk->end);
-  }
-  queue_.is_empty() && queue_.get_position().is_closed ? end() : request_turn();
-}
-
-void InputSender::on_busy(const Busy& /*busy*/) {
-  ++scheduler_.counters.busy_reply_count;
+  writer_->accept_chunks(next_sequence, stream_->get_history());
+  const ChunkQueue& queue = writer_->get_queue();
+  queue.is_empty() && queue.get_position().is_closed ? end() : request_turn();
 }
 
 void InputSender::on_refused(const StreamRefused& refusal) {
@@ -358,9 +268,11 @@ void InputSender::on_refused(const StreamRefused& refusal) {
 void InputSender::end(SendOutcome outcome, const std::optional<Error>& failure) {
   state_ = State::kEnded;
   stream_.reset();
-  lanes_.reset();
   open_task_.cancel();
-  queue_.reset({});
+  if (writer_) {
+    writer_->get_filter().report_withheld_files();
+    writer_.reset();
+  }
   options_.handle_end(outcome, failure);
 }
 

@@ -63,7 +63,7 @@ void synchronize_periodically(const std::stop_token& stop_token, Spool& spool) {
 
 }  // namespace
 
-InputThread::InputThread(Options options) : spool_(options.spool), ledger_(options.ledger) {
+InputThread::InputThread(Options options) : spool_(options.spool) {
   spool_->start_writing(std::move(options.notify));
   if (options.ledger == nullptr) {
     synchronizer_ =

@@ -32,13 +32,10 @@ class InputThread {
   ~InputThread();
 
   Spool& get_spool() const { return *spool_; }
-  /// Only for a directory.
-  const FileLedger& get_ledger() const { return *ledger_; }
   bool is_running() const { return *is_running_; }
 
  private:
   std::shared_ptr<Spool> spool_;
-  std::shared_ptr<FileLedger> ledger_;
   std::shared_ptr<std::atomic<bool>> is_running_ = std::make_shared<std::atomic<bool>>(true);
   std::jthread synchronizer_;
 };

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <span>
 
-#include "capture/capture_scanner.h"
-
 namespace eagerpipe {
 namespace {
 
@@ -51,17 +49,9 @@ bool excludes_later_match(const GenerationHint& hint, const InputChunk& fragment
 
 }  // namespace
 
-CaptureRecordPrefix scan_record_prefix(const InputChunk& chunk, size_t max_size) {
-  CaptureScanner scanner;
-  scanner.scan(chunk.preamble);
-  const size_t size = scanner.scan(ByteView(chunk.bytes).first(std::min(max_size, chunk.bytes.size())));
-  return {size, scanner.encode_preamble(), scanner.get_headers().size()};
-}
-
 PrefixVerifier::PrefixVerifier(const std::vector<GenerationState>& generations, const HintLoader& load_hints,
-                               bool is_directory, const std::vector<InputMapping>& mappings,
-                               const std::vector<GenerationState>& pending_aborts)
-    : is_directory_(is_directory) {
+                               const std::vector<InputMapping>& mappings,
+                               const std::vector<GenerationState>& pending_aborts) {
   for (const GenerationState& listed : generations) {
     const auto pending = std::ranges::find(pending_aborts, listed.generation, &GenerationState::generation);
     const bool is_abort_pending = pending != pending_aborts.end();
@@ -193,7 +183,7 @@ void PrefixVerifier::compare_continued_packet(const InputChunk& fragment) {
 void PrefixVerifier::remove_contradicted_candidates(const InputChunk& fragment) {
   const uint64_t first_packet_end = fragment.find_first_packet_end();
   if (first_packet_end > 0) {
-    const CaptureRecordPrefix metadata = scan_record_prefix(fragment, first_packet_end - 1 - fragment.start.offset);
+    const CaptureRecordPrefix metadata = fragment.scan_records_before(first_packet_end - 1);
     has_packet_in_head_ = fragment.start.offset + metadata.size + CaptureScanner::kPacketTimeEnd <= kStreamHeadBytes;
     has_compared_first_packet_ = true;
     preamble_bytes_ = metadata.preamble.size();
@@ -234,7 +224,7 @@ void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_
   if (generation.position.is_closed) {
     closed_offset_ = std::max(closed_offset_.value_or(0), offset);
   }
-  const CaptureRecordPrefix prefix = scan_record_prefix(fragment, offset - fragment.start.offset);
+  const CaptureRecordPrefix prefix = fragment.scan_records_before(offset);
   const uint64_t record_offset = offset == fragment.end.offset ? offset : fragment.start.offset + prefix.size;
   const bool is_at_end =
       offset == fragment.end.offset && generation.position.stream_checksum != fragment.start.checksum;
@@ -261,7 +251,7 @@ void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_
   is_match_inexact_ =
       generation.position.stream_checksum != match.position.checksum &&
       (fragment.is_gap || generation.position.stream_checksum == add_drop_to_checksum(fragment.end.checksum));
-  if (has_packets && !is_directory_) {
+  if (has_packets) {
     continuation_ = {record_offset, prefix.preamble.size(), extend_stream_checksum(0, 0, prefix.preamble), predecessor};
   }
   if (!fragment.is_gap) {
@@ -281,10 +271,6 @@ void PrefixVerifier::add_successor_candidates(size_t generation_index, const Cap
     for (const size_t preamble_bytes : {prefix.preamble.size(), prefix.header_bytes}) {
       add_candidate(end_offset - std::min<uint64_t>(end_offset, preamble_bytes), index);
     }
-    // A generation that starts with a file's own header needs no preamble.
-    if (is_directory_) {
-      add_candidate(end_offset, index);
-    }
   }
 }
 
@@ -295,9 +281,6 @@ bool PrefixVerifier::needs_input() const {
 PrefixVerifier::Verdict PrefixVerifier::finish() const {
   if (is_open_generation_matched_ || !start_) {
     return Verdict::kSendRest;
-  }
-  if (has_ledger_history()) {
-    return is_ledger_stale() && sent_end_.offset > match_.position.offset ? Verdict::kShorter : Verdict::kSendRest;
   }
   if (is_spool_behind_cluster()) {
     return Verdict::kSpoolBehindCluster;
@@ -357,14 +340,6 @@ bool PrefixVerifier::has_equal_packet() const {
                                     const std::optional<GenerationHint>& hint = generations_[entry.second].hint;
                                     return hint && hint->mapping.first_packet_end > 0;
                                   }));
-}
-
-bool PrefixVerifier::is_ledger_stale() const {
-  return has_ledger_history() && end_.offset >= kStreamHeadBytes &&
-         std::ranges::any_of(generations_, [this](const Generation& generation) {
-           return generation.generation > match_.generation && has_equal_head(generation) &&
-                  !generation.has_lost_data && generation.max_end_offset > std::max(start_->offset, match_.offset);
-         });
 }
 
 std::optional<uint64_t> PrefixVerifier::find_loss_offset(const Generation& generation) const {

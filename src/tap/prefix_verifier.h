@@ -5,22 +5,12 @@
 #include <set>
 #include <vector>
 
+#include "capture/capture_scanner.h"
 #include "client/stream_checksum.h"
 #include "protocol/tap_messages.h"
 #include "tap/generation_hint.h"
 
 namespace eagerpipe {
-
-/// The whole records at the start of a chunk.
-struct CaptureRecordPrefix {
-  size_t size = 0;
-  /// What a stream needs if it starts after them.
-  Bytes preamble;
-  /// The size of the preamble without its drop counters.
-  size_t header_bytes = 0;
-};
-
-CaptureRecordPrefix scan_record_prefix(const InputChunk& chunk, size_t max_size);
 
 /// Finds how much of an input the generations of its stream have accepted, however either was cut.
 ///
@@ -57,10 +47,9 @@ class PrefixVerifier {
   /// Returns what this host may know of a generation.
   using HintLoader = std::function<std::vector<GenerationHint>(uint32_t generation)>;
 
-  /// With `is_directory`, the input is all that a ledger has ever spooled, and a last fragment only ends a generation.
   /// `mappings` is StreamOpened::input_mappings, and `pending_aborts` is that message's too.
   PrefixVerifier(const std::vector<GenerationState>& generations, const HintLoader& load_hints,
-                 bool is_directory = false, const std::vector<InputMapping>& mappings = {},
+                 const std::vector<InputMapping>& mappings = {},
                  const std::vector<GenerationState>& pending_aborts = {});
 
   Verdict add_fragment(const InputChunk& fragment);
@@ -77,23 +66,15 @@ class PrefixVerifier {
   bool depends_on_pending_abort(Verdict verdict) const;
 
   const Match& get_match() const { return match_; }
-  /// With kShorter: the end of the input that could not be compared.
-  const InputPosition& get_uncompared_end() const { return has_ledger_history() ? sent_end_ : end_; }
   bool has_fragment() const { return start_.has_value(); }
   /// Input that no earlier sender had could still extend the match.
   bool needs_input() const;
-  /// Some generation could end after the input.
-  bool has_candidates() const { return !candidates_.empty(); }
   /// The head is incomplete or has only metadata, so its checksum cannot tell new input from a repetition.
   bool needs_head() const { return end_.offset < kStreamHeadBytes || !has_packet_in_head_; }
   /// Some packet is known to equal a generation's, so the input probably repeats that.
   bool has_equal_packet() const;
   /// An earlier sender had the input, and no generation ends in what is left of it.
   bool is_position_unknown() const { return is_position_unknown_; }
-  /// The input is a directory's, and its ledger says that earlier files are sent.
-  bool has_ledger_history() const { return is_directory_ && start_ && start_->offset > 0; }
-  /// A generation continues that history beyond the match, as after the spool directory was restored or cloned.
-  bool is_ledger_stale() const;
   /// This host has sent the latest generation.
   bool has_latest_hint() const { return !generations_.empty() && generations_.back().is_from_this_host; }
   InputMapping get_latest_mapping() const { return generations_.back().get_mapping(); }
@@ -164,7 +145,6 @@ class PrefixVerifier {
     return have_equal_heads(generation.position.stream_checksum, end_.checksum);
   }
 
-  bool is_directory_;
   std::vector<Generation> generations_;
   /// A gap has packets but no bytes, so it does not show that the input repeats a hint's head.
   bool has_compared_packet_ = false;

@@ -13,6 +13,11 @@ namespace {
 constexpr Duration kInterruptionRetryDelay = 200ms;
 constexpr Duration kReadRetryDelay = 1s;
 
+Error make_loss_error(const std::string& loss) {
+  return {ExitCode::kUnavailable,
+          fmt::format("{}, which this tap has released and does not send again; {}", loss, kLostDataAdvice)};
+}
+
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   ::gethostname(name.data(), HOST_NAME_MAX);
@@ -111,9 +116,7 @@ void SendStream::leave_session() {
 }
 
 void SendStream::start_next_sender(SendSession& session) {
-  if (dry_run_ != nullptr) {
-    continue_dry_run(session);
-  } else if (PendingSource* const source = store_.find_pending_source()) {
+  if (PendingSource* const source = store_.find_pending_source()) {
     source->is_drained() ? check_pending_source(session, *source) : start_sender(session, source);
   } else if (!input_.live_input) {
     start_sender(session, nullptr);
@@ -137,9 +140,9 @@ void SendStream::check_ledger(SendSession& session) {
 
 void SendStream::check_pending_source(SendSession& session, PendingSource& spool) {
   SenderOptions options = create_check_options(spool);
-  options.defer_loss = [this, position = spool.get_released_position()](const std::string& loss, const Error& failure) {
+  options.report_loss = [this, position = spool.get_released_position()](const std::string& loss) {
     Reporter::print_notice(loss + "; it stays lost unless this input repeats the previous tap's");
-    deferred_losses_.push_back({position, failure});
+    deferred_losses_.push_back({position, make_loss_error(loss)});
   };
   options.handle_end = [this](SendOutcome outcome, const std::optional<Error>& failure) {
     sender_end_ = {outcome, failure, !failure};
@@ -157,18 +160,18 @@ SenderOptions SendStream::create_check_options(const PendingSource& spool) {
 }
 
 SenderOptions SendStream::create_options(const std::string& name, const PendingSource* spool) {
-  const bool is_directory = spool != nullptr && spool->has_ledger();
   return {.stream = {context_.location.tenant, name},
           .max_bytes_per_s = context_.settings.max_bytes_per_s,
           .lane_count = context_.settings.lane_count,
           .is_live = spool != nullptr,
-          .is_directory = is_directory,
-          .has_acceptance = spool != nullptr && spool->has_acceptance() && store_.load_alternate_name().empty(),
-          .hint_store = store_.get_hint_store(name, is_directory),
+          .is_directory = spool != nullptr && spool->has_ledger(),
+          .hint_store = store_.get_hint_store(name),
           .uncompared_inputs = store_.get_uncompared_inputs(),
           .report_failure = [this](const Error& error) { context_.reporter->report_failure(error); },
+          .report_loss = [this](const std::string& loss) { context_.reporter->report_failure(make_loss_error(loss)); },
           .handle_read =
               [this](const InputChunk& chunk) {
+                store_.get_uncompared_inputs().remove_prefixes(chunk);
                 std::erase_if(deferred_losses_,
                               [&](const DeferredLoss& loss) { return chunk.has_position(loss.position); });
               },
@@ -176,9 +179,7 @@ SenderOptions SendStream::create_options(const std::string& name, const PendingS
               [this](SendOutcome outcome, const std::optional<Error>& failure) {
                 sender_end_ = {outcome, failure};
                 if (outcome == SendOutcome::kNameInUse) {
-                  earlier_match_ = sender_->get_longest_match();
-                } else if (outcome == SendOutcome::kSent && dry_run_ != nullptr) {
-                  dry_run_results_by_name_[sender_name_] = sender_->get_dry_run_result();
+                  other_name_input_ = sender_->take_accepted_input();
                 }
                 context_.schedule(*this);
               }};
@@ -190,34 +191,18 @@ void SendStream::start_sender(SendSession& session, PendingSource* spool) {
   // After a change of name, either name may have the input.
   const std::string alternate_name = store_.load_alternate_name();
   const bool uses_alternate_name = is_live && input_.has_default_name;
-  is_comparing_ = !alternate_name.empty() && !earlier_match_ && (!is_live || !spool->has_acceptance());
+  is_comparing_ = !alternate_name.empty() && !other_name_input_ && (!is_live || !spool->has_acceptance());
   sender_name_ = !alternate_name.empty() && uses_alternate_name != is_comparing_ ? alternate_name : input_.stream_name;
   SenderOptions options = create_options(sender_name_, spool);
   options.lane_loops = session.lane_threads.get_loops();
   options.only_compares = is_comparing_;
   options.is_source_of_name = !is_comparing_;
   has_sent_input_ |= thread_ != nullptr && spool == &thread_->get_spool();
-  options.earlier_match = std::exchange(earlier_match_, std::nullopt).value_or(PrefixVerifier::Match{});
+  options.accepted = std::exchange(other_name_input_, std::nullopt).value_or(AcceptedInput{});
   options.may_change_name = uses_alternate_name && input_.live_input;
-  if (options.is_directory && thread_ != nullptr && spool == &thread_->get_spool()) {
-    options.may_lack_ledger = !store_.is_cursor_migrated();
-    options.dry_run_result = dry_run_results_by_name_[sender_name_];
-  }
+  options.may_lack_ledger = !store_.is_cursor_migrated();
   ChunkSource& source = is_live ? static_cast<ChunkSource&>(*spool) : *file_;
   sender_ = std::make_unique<InputSender>(session.client, session.scheduler, source, std::move(options));
-}
-
-void SendStream::continue_dry_run(SendSession& session) {
-  Spool& spool = dry_run_->get_spool();
-  if (auto& result = dry_run_results_by_name_[sender_name_]; result || spool.is_drained()) {
-    result = result.value_or(DryRunResult{});
-    dry_run_.reset();
-    start_next_sender(session);
-  } else if (spool.has_published_fragments()) {
-    SenderOptions options = create_options(sender_name_, &spool);
-    options.only_compares = options.is_dry_run = true;
-    sender_ = std::make_unique<InputSender>(session.client, session.scheduler, spool, std::move(options));
-  }
 }
 
 void SendStream::handle_sender_end(const SenderEnd& sender_end, const ClusterMap& map, TimePoint now) {
@@ -228,9 +213,6 @@ void SendStream::handle_sender_end(const SenderEnd& sender_end, const ClusterMap
     if (!is_comparing_) {
       change_name();
     }
-  } else if (sender_end.outcome == SendOutcome::kNeedsDryRun) {
-    dry_run_ = std::make_unique<DryRun>(input_.path, thread_->get_ledger(), thread_->get_spool(), input_.stream_name,
-                                        [this] { context_.schedule(*this); });
   } else if (sender_end.outcome == SendOutcome::kUnreadable && is_input_running() && !context_.is_stopping &&
              input_.live_input->kind != LiveInput::Kind::kDirectory) {
     interruption_ = sender_end.failure->what();
@@ -276,7 +258,6 @@ void SendStream::end(const std::optional<Error>& failure) {
   has_ended_ = true;
   leave_session();
   file_.reset();
-  dry_run_.reset();
   if (failure) {
     context_.reporter->report_failure(*failure);
   }

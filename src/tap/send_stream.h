@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,7 +8,6 @@
 #include "capture/chunk_cutter.h"
 #include "client/cluster_connection.h"
 #include "lanes/lane_threads.h"
-#include "tap/dry_run.h"
 #include "tap/file_source.h"
 #include "tap/input_sender.h"
 #include "tap/input_thread.h"
@@ -112,7 +110,6 @@ class SendStream {
   /// For a sender that only compares the released position of `spool`, which is drained.
   SenderOptions create_check_options(const PendingSource& spool);
   SenderOptions create_options(const std::string& name, const PendingSource* spool);
-  void continue_dry_run(SendSession& session);
   void handle_sender_end(const SenderEnd& end, const ClusterMap& map, TimePoint now);
   void change_name();
   void end(const std::optional<Error>& failure = {});
@@ -123,15 +120,13 @@ class SendStream {
   std::shared_ptr<SiblingStreams> siblings_;
   std::unique_ptr<InputThread> thread_;
   std::unique_ptr<FileSource> file_;
-  std::unique_ptr<DryRun> dry_run_;
-  std::map<std::string, std::optional<DryRunResult>> dry_run_results_by_name_;
   std::unique_ptr<InputSender> sender_;
   /// The stream name of the last sender.
   std::string sender_name_;
   std::optional<SenderEnd> sender_end_;
   uint32_t name_change_count_ = 0;
   /// Set once the source is compared with the name to which it is not sent.
-  std::optional<PrefixVerifier::Match> earlier_match_;
+  std::optional<AcceptedInput> other_name_input_;
   /// Reported at the end, unless the input repeats the killed tap's; its sender then sends or reports the lost part.
   std::vector<DeferredLoss> deferred_losses_;
   bool is_comparing_ = false;

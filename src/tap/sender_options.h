@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include <fmt/format.h>
 
@@ -23,15 +24,19 @@ enum class SendOutcome : uint8_t {
   /// Another tap keeps sending the name, or `only_compares` is set. Another sender can continue with the source,
   /// under another name.
   kNameInUse,
-  /// A directory's comparison needs more than its spool holds. Another sender can continue with a DryRunResult.
-  kNeedsDryRun,
 };
 
-struct DryRunResult {
-  /// The generations have the input up to this offset.
-  uint64_t accepted_offset = 0;
-  /// The input has ended before a generation that may have the rest too.
-  bool is_shorter = true;
+/// What a name has accepted of a source.
+struct AcceptedInput {
+  struct Prefix {
+    uint64_t offset = 0;
+    uint64_t checksum = 0;
+    bool is_abort_pending = false;
+  };
+
+  PrefixVerifier::Match match;
+  /// Of a directory's files, by their key.
+  std::multimap<uint64_t, Prefix> captures;
 };
 
 struct SenderOptions {
@@ -53,20 +58,14 @@ struct SenderOptions {
   bool only_compares = false;
   /// What the source has released went to this name.
   bool is_source_of_name = false;
-  /// PendingSource::has_acceptance, and this host has no other name. So a tap has tried to save its LastGeneration.
-  bool has_acceptance = false;
-  /// Needs `only_compares`. The source may be discarded, and kSent means that InputComparison::get_dry_run_result is
-  /// valid.
-  bool is_dry_run = false;
-  std::optional<DryRunResult> dry_run_result;
-  /// What another name has accepted of the source.
-  PrefixVerifier::Match earlier_match;
+  /// At first that of another name. The sender adds the captures of its own.
+  AcceptedInput accepted;
   GenerationHintStore hint_store;
   UncomparedInputs& uncompared_inputs;
   /// The sender continues after it.
   std::function<void(const Error& failure)> report_failure;
-  /// If set, it replaces report_failure for a loss of what the source has released. `loss` names the generation.
-  std::function<void(const std::string& loss, const Error& failure)> defer_loss;
+  /// The cluster has lost a part of what the source has released. `loss` names the generation.
+  std::function<void(const std::string& loss)> report_loss;
   /// Follows each read of the source.
   std::function<void(const InputChunk& chunk)> handle_read;
   /// Called once; `failure` is set with kFailed and kInterrupted. It must not destroy the sender.

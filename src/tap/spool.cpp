@@ -24,10 +24,9 @@ uint32_t get_boot_hash() {
   return hash;
 }
 
-template <class Progress>
-uint32_t compute_progress_crc(const Progress& progress) {
-  static_assert(sizeof progress == 80 && std::has_unique_object_representations_v<Progress>);
-  return compute_crc32c({reinterpret_cast<const uint8_t*>(&progress), offsetof(Progress, crc)});
+uint32_t compute_prefix_crc(const auto& progress, size_t size) {
+  static_assert(sizeof progress == 136 && std::has_unique_object_representations_v<std::decay_t<decltype(progress)>>);
+  return compute_crc32c({reinterpret_cast<const uint8_t*>(&progress), size});
 }
 
 void remove_paths(const std::vector<fs::path>& paths) {
@@ -93,8 +92,12 @@ bool Spool::load_progress() {
   Progress stored;
   const ssize_t size = ::pread(progress_file_.get(), &stored, sizeof stored, 0);
   check_file_operation(size >= 0, "read", directory_ / kProgressFileName);
-  if (size != sizeof stored || stored.crc != compute_progress_crc(stored)) {
+  if (size < static_cast<ssize_t>(offsetof(Progress, acceptance)) ||
+      stored.crc != compute_prefix_crc(stored, offsetof(Progress, crc))) {
     return false;
+  }
+  if (stored.acceptance_crc != compute_prefix_crc(stored, offsetof(Progress, acceptance_crc))) {
+    stored.acceptance = {};
   }
   if (stored.format_version != progress_.format_version) {
     throw Error(ExitCode::kFailure,
@@ -105,7 +108,8 @@ bool Spool::load_progress() {
 }
 
 bool Spool::save_progress() {
-  progress_.crc = compute_progress_crc(progress_);
+  progress_.crc = compute_prefix_crc(progress_, offsetof(Progress, crc));
+  progress_.acceptance_crc = compute_prefix_crc(progress_, offsetof(Progress, acceptance_crc));
   is_progress_dirty_ = true;
   errno = ENOSPC;  // A short write sets none.
   return ::pwrite(progress_file_.get(), &progress_, sizeof progress_, 0) == sizeof progress_;
@@ -383,9 +387,16 @@ void Spool::release(const InputPosition& position) {
   space_released_.notify_one();
 }
 
-void Spool::record_acceptance() {
+void Spool::record_acceptance(const Acceptance& acceptance) {
   const std::scoped_lock lock(mutex_);
   progress_.flags = has_ledger_ ? 0 : kAcceptedFlag;
+  progress_.acceptance = acceptance;
+  save_progress();
+}
+
+std::optional<Acceptance> Spool::get_acceptance() const {
+  const std::scoped_lock lock(mutex_);
+  return progress_.acceptance.name_hash != 0 ? std::optional(progress_.acceptance) : std::nullopt;
 }
 
 bool Spool::has_acceptance() const {

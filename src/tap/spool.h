@@ -34,8 +34,6 @@ class PendingSource : public ChunkSource {
   /// Deletes what a drained source no longer needs.
   virtual void remove_files() = 0;
   virtual bool has_ledger() const { return false; }
-  /// Without a ledger: whether any process has called record_acceptance.
-  virtual bool has_acceptance() const { return false; }
 };
 
 /// A bounded queue on disk, between the thread that reads a live input and the event loop that sends it. The writer
@@ -104,11 +102,13 @@ class Spool final : public PendingSource {
 
   std::optional<InputChunk> read_chunk() override;
   std::optional<InputChunk> read_fragment() override;
-  void rewind() override;
+  void rewind() override { seek(get_released_position()); }
+  void seek(const InputPosition& position) override;
   void release(const InputPosition& position) override;
   InputPosition get_released_position() const override;
   bool is_released_position_guessed() const override { return is_released_position_guessed_; }
-  void record_acceptance() override;
+  void record_acceptance(const Acceptance& acceptance) override;
+  std::optional<Acceptance> get_acceptance() const override;
   bool is_exhausted() const override;
   bool is_full() const override;
   bool is_rest_new() const override;
@@ -135,6 +135,9 @@ class Spool final : public PendingSource {
     uint8_t format_version = 2;
     uint32_t reserved = 0;
     uint32_t crc = 0;
+    /// The file of an earlier release ends before these.
+    Acceptance acceptance;
+    uint64_t acceptance_crc = 0;
   };
 
   bool load_progress();

@@ -1,6 +1,7 @@
 // The methods with which Spool joins fragments into chunks, and replaces damaged ones by gaps.
 #include <algorithm>
 
+#include "protocol/capture_records.h"
 #include "tap/spool.h"
 
 namespace eagerpipe {
@@ -73,10 +74,19 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
       }
       continue;
     }
+    std::optional<CaptureRange> capture;
+    if (header->flags == FragmentHeader::kCaptureFlag) {
+      ByteReader reader(preamble);
+      reader(capture.emplace(CaptureRange{.input_offset = header->start.offset, .size = header->data_bytes}));
+      preamble.erase(preamble.begin(), preamble.end() - std::ssize(reader.get_remaining()));
+    }
     if (!is_next) {
       return make_gap(header->start, std::move(preamble), false);
     }
     reader_->skip_fragment(*header);
+    if (capture) {
+      chunk.captures.push_back(*capture);
+    }
     if (is_first) {
       chunk.start = header->start;
       chunk.preamble = preamble;
@@ -86,7 +96,8 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
     chunk.time_ns = header->time_ns;
     chunk.is_last = header->is_last != 0;
     chunk.is_input_damaged = header->flags == FragmentHeader::kDamagedInputFlag;
-    if (!is_whole_chunk || chunk.is_last || chunk.time_ns != 0) {
+    if (!is_whole_chunk || chunk.is_last || chunk.time_ns != 0 ||
+        chunk.captures.size() == CaptureProgress::kMaxPrefixCount) {
       break;
     }
   }
@@ -113,9 +124,9 @@ InputPosition Spool::get_released_position() const {
   return progress_.released;
 }
 
-void Spool::rewind() {
+void Spool::seek(const InputPosition& position) {
   const std::scoped_lock lock(mutex_);
-  read_position_ = progress_.released;
+  read_position_ = position;
   reader_.reset();
 }
 

@@ -14,6 +14,8 @@ namespace eagerpipe {
 struct FragmentHeader {
   /// See ChunkInfo::is_input_damaged.
   static constexpr uint8_t kDamagedInputFlag = 2;
+  /// The preamble starts with an encoded CaptureRange.
+  static constexpr uint8_t kCaptureFlag = 4;
 
   /// That of the segment. It is random, so that a search after damage cannot take captured bytes for a header.
   uint64_t magic = 0;
@@ -24,7 +26,7 @@ struct FragmentHeader {
   uint32_t preamble_bytes = 0;
   uint32_t data_bytes = 0;
   uint8_t is_last = 0;
-  /// kDamagedInputFlag or 0. Version 0.2.0 stored 0 or 1.
+  /// One of the flags, or 0. Version 0.2.0 stored 0 or 1.
   uint8_t flags = 0;
   uint16_t format_version = 2;
   /// CRC-32C of the preamble and the bytes.

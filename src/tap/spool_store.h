@@ -52,9 +52,7 @@ class SpoolStore {
   std::string load_alternate_name() const;
   void save_alternate_name(const std::string& name) const;
   /// After identify_cluster.
-  GenerationHintStore get_hint_store(const std::string& stream_name, bool is_directory) {
-    return {directory_, cluster_label_ + stream_name, is_directory, unsaved_generations_};
-  }
+  GenerationHintStore get_hint_store(const std::string& name) const { return {directory_, cluster_label_ + name}; }
   UncomparedInputs& get_uncompared_inputs() { return uncompared_inputs_; }
 
  private:
@@ -79,7 +77,6 @@ class SpoolStore {
   Reporter& reporter_;
   FirstReleaseState first_release_;
   UncomparedInputs uncompared_inputs_{directory_};
-  GenerationHintStore::UnsavedGenerations unsaved_generations_;
   std::string cluster_label_;
   std::vector<FileDescriptor> locks_;
   /// This cluster's spools that are not opened yet, oldest first.

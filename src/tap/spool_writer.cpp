@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "client/stream_checksum.h"
+#include "tap/fingerprint.h"
 #include "tap/reporter.h"
 
 namespace eagerpipe {
@@ -32,7 +33,8 @@ void SpoolWriter::set_commit(std::function<void(const State&)> commit, uint64_t 
   publication_bytes_ = std::max(publication_bytes_, publication_bytes);
 }
 
-size_t SpoolWriter::write_records(CaptureScanner& scanner, ByteView bytes, bool keeps_damage) {
+size_t SpoolWriter::write_records(CaptureScanner& scanner, ByteView bytes, bool keeps_damage,
+                                  std::optional<CaptureRange> capture) {
   Bytes preamble = scanner.encode_preamble();
   const uint64_t prior_packet_count = scanner.get_packet_count();
   const size_t valid_bytes = scanner.scan(bytes);
@@ -47,7 +49,11 @@ size_t SpoolWriter::write_records(CaptureScanner& scanner, ByteView bytes, bool 
     }
     state_.preamble = std::move(preamble);
   }
-  append({}, bytes, scanner.get_packet_count() - prior_packet_count);
+  if (capture) {
+    capture->end_checksum = extend_capture_checksum(capture->start_checksum, bytes);
+  }
+  append({.flags = capture ? FragmentHeader::kCaptureFlag : uint8_t{0}}, bytes,
+         scanner.get_packet_count() - prior_packet_count, capture);
   state_.preamble = scanner.encode_preamble();
   return valid_bytes;
 }
@@ -81,7 +87,8 @@ void SpoolWriter::finish(bool is_required) {
   publish();
 }
 
-void SpoolWriter::append(FragmentHeader header, ByteView bytes, uint64_t packet_count) {
+void SpoolWriter::append(FragmentHeader header, ByteView bytes, uint64_t packet_count,
+                         const std::optional<CaptureRange>& capture) {
   const InputPosition start = state_.end.position;
   if (!bytes.empty() && start.offset > published_.offset &&
       start.offset - published_.offset + bytes.size() > publication_bytes_) {
@@ -94,9 +101,11 @@ void SpoolWriter::append(FragmentHeader header, ByteView bytes, uint64_t packet_
                                 ? add_drop_to_checksum(start.checksum)
                                 : extend_stream_checksum(start.checksum, start.offset, bytes),
                 .packet_count = start.packet_count + packet_count + header.dropped_packet_count};
+  Bytes preamble = capture ? encode(*capture) : Bytes();
+  append_bytes(preamble, state_.preamble);
   while (true) {
     try {
-      spool_.append(header, state_.preamble, bytes);
+      spool_.append(header, preamble, bytes);
       break;
     } catch (const NoSpaceError& error) {
       publish();

@@ -34,8 +34,10 @@ class SpoolWriter {
 
   /// Scans the next bytes of `scanner`'s capture and writes the valid records, after their preamble if another capture
   /// was written in between. Returns their size. With `keeps_damage` the other bytes are written too, so that the
-  /// pipeline reports them as `analyze` does. The bytes must not exceed a chunk, unless they are one record.
-  size_t write_records(CaptureScanner& scanner, ByteView bytes, bool keeps_damage = false);
+  /// pipeline reports them as `analyze` does. The bytes must not exceed a chunk, unless they are one record. `capture`
+  /// has their start in a directory's file.
+  size_t write_records(CaptureScanner& scanner, ByteView bytes, bool keeps_damage = false,
+                       std::optional<CaptureRange> capture = {});
   void add_dropped_packets(uint64_t count);
   /// Says that the input has no packet before `time_ns` left. Calls within the quiet interval of the last are ignored.
   void advance_time(int64_t time_ns);
@@ -67,7 +69,8 @@ class SpoolWriter {
 
  private:
   /// `header` has what is not derived from the bytes; `packet_count` is of the bytes.
-  void append(FragmentHeader header, ByteView bytes = {}, uint64_t packet_count = 0);
+  void append(FragmentHeader header, ByteView bytes = {}, uint64_t packet_count = 0,
+              const std::optional<CaptureRange>& capture = {});
   void wait_for_file_system(const NoSpaceError& error);
 
   Spool& spool_;

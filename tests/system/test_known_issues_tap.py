@@ -33,14 +33,13 @@ from test_tap_identity import write_capture
 from test_tap_incomplete_generations import (
     abort_extension_of_a_python_continuation,
     accept_without_results,
-    block_hint_files,
     count_repeats_after_a_discarded_start,
     recover_from_loss_of_ingress,
     send_and_expire_directory,
     send_in_small_chunks,
-    send_with_an_outdated_ledger,
 )
 from test_tap_recovery import start_tap, write_input
+from test_tap_spool import remove_acceptance
 
 
 @pytest.fixture
@@ -56,15 +55,6 @@ def directory(tmp_path: Path) -> Path:
 
 def send_pipe(cluster: Cluster, names: list[str], *options: object) -> None:
     cluster.run("send", *options, "-", input=build_capture(names), text=False, check=False)
-
-
-@pytest.mark.xfail(strict=True, reason="the cluster has no checksum of a directory's single files")
-def test_ring_directory_without_its_ledger_repeats_no_file(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
-    names = write_capture(directory, 0) + write_capture(directory, 1)
-    cluster.run("send", directory)
-    (directory / "0.pcap").unlink()
-    cluster.run("send", "--spool-directory", tmp_path / "other-host", directory)
-    assert read_delivery(cluster).counts.total() == len(names)
 
 
 @pytest.mark.xfail(strict=True, reason="the cluster has no checksum at the shorter input's end")
@@ -144,14 +134,14 @@ def test_unnoticed_expiry_before_a_recovery_is_no_loss(start_cluster: Callable[.
     assert cluster.run("send", directory, check=False).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a ledger of version 0.2.0 has no last generation either")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.2.0 did not record its last generation")
 def test_loss_of_a_directory_without_its_last_generation(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
     names = write_capture(directory, 0)
     cluster.run("send", directory)
     wait_for_query(cluster, names[-1])
-    block_hint_files(tmp_path)
     write_capture(directory, 1)
     accept_without_results(cluster, lambda: cluster.run("send", directory))
+    remove_acceptance(tmp_path)
     recover_from_loss_of_ingress(cluster)
     assert cluster.run("send", directory, check=False).returncode == ExitCode.UNAVAILABLE
 
@@ -161,7 +151,7 @@ def test_aborted_file_is_no_loss_of_an_expired_released_directory(
     start_cluster: Callable[..., Cluster], directory: Path, tmp_path: Path
 ) -> None:
     cluster = send_and_expire_directory(start_cluster, directory)
-    next((tmp_path / "state").rglob("last-*")).unlink()
+    remove_acceptance(tmp_path)
     (tmp_path / "other").write_bytes(build_capture(["other"]))
     accept_without_results(cluster, lambda: cluster.run("send", "--stream", directory.name, tmp_path / "other"))
     cluster.run("stream", "abort", directory.name)
@@ -190,12 +180,6 @@ def test_input_that_ends_in_the_head_of_an_aborted_continuation(cluster: Cluster
     abort_extension_of_a_python_continuation(cluster, tmp_path, names)
     send_in_small_chunks(cluster, tmp_path, names[:150])
     assert read_delivery(cluster).counts == dict.fromkeys(names[:200], 1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an aborted generation never shows that a ledger is old")
-def test_outdated_ledger_reports_repeats_after_an_abort(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
-    stderr = send_with_an_outdated_ledger(cluster, directory, tmp_path, "abort")
-    assert "is repeated" in stderr or max(read_delivery(cluster).counts.values()) == 1
 
 
 @pytest.mark.xfail(strict=True, reason="only its predecessor's end gives the offset of a library's generation")

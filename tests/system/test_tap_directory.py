@@ -91,7 +91,7 @@ def test_shorter_file_is_sent_only_if_its_end_differs(cluster: Cluster, director
     assert read_delivery(cluster).counts == expected
 
 
-def test_followed_directory_without_its_ledger_is_compared_or_reported(
+def test_followed_directory_without_its_ledger_repeats_nothing(
     cluster: Cluster, directory: Path, tmp_path: Path
 ) -> None:
     for index, spool_name in enumerate(("first", "first", "second", "third")):
@@ -102,7 +102,7 @@ def test_followed_directory_without_its_ledger_is_compared_or_reported(
         tap = cluster.start("send", *options, directory, stderr=subprocess.PIPE, text=True)
         wait_for_query(cluster, f"file{index}")
         tap.terminate()
-        assert ("has no ledger" in tap.communicate(timeout=TIMEOUT_S)[1]) == (spool_name == "third")
+        assert "has no ledger" not in tap.communicate(timeout=TIMEOUT_S)[1]
     check_delivery(cluster, [f"file{index}" for index in range(4)])
 
 

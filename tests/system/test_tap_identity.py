@@ -125,7 +125,7 @@ def test_comparison_beyond_the_spool_size_discards_no_new_file(
     check_ordered_delivery(cluster, names)
 
 
-def test_restored_backlog_is_kept_instead_of_repeated(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
+def test_restored_backlog_is_not_repeated(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
     names = write_capture(directory, 0)
     cluster.run("send", directory)
     names += write_capture(directory, 1, 1000)
@@ -142,11 +142,6 @@ def test_restored_backlog_is_kept_instead_of_repeated(cluster: Cluster, director
     restore_state(tmp_path)
     (directory / "2.pcap").unlink()
     names += write_capture(directory, 3)
-    for _ in range(2):
-        assert cluster.run("send", directory, check=False).returncode == ExitCode.BAD_INPUT
-    (kept_path,) = tmp_path.rglob("uncompared-*.pcap")
-    assert kept_path.read_bytes() == (directory / "1.pcap").read_bytes()
-    kept_path.unlink()
     cluster.run("send", directory)
     check_ordered_delivery(cluster, names)
 

@@ -15,7 +15,7 @@ from stream_results import SMALL_CLUSTER
 from test_reader_restore import create_backup, restore_backup
 from test_tap_identity import restore_state, write_capture
 from test_tap_recovery import Tap, finish_tap, leave_spool, list_segments, start_tap, wait_for_message, write_input
-from test_tap_spool import wait_until_released
+from test_tap_spool import ACCEPTANCE, read_progress, remove_acceptance, wait_until_released
 
 
 @pytest.fixture
@@ -217,11 +217,8 @@ def test_later_event_hides_no_loss_of_a_restore(
 ) -> None:
     other_directory = tmp_path / "other/captures"
 
-    def kill_after_next_update(tap: subprocess.Popen[bytes], add_input: Callable[[], object]) -> None:
-        (last_path,) = (tmp_path / "state").rglob("last-*")
-        last_generation = last_path.read_bytes()
-        add_input()
-        wait_until(lambda: last_path.read_bytes() != last_generation, "the tap has updated its last generation")
+    def kill_when(tap: subprocess.Popen[bytes], condition: Callable[[], object], description: str) -> None:
+        wait_until(condition, description)
         tap.kill()
         tap.wait()
 
@@ -230,7 +227,9 @@ def test_later_event_hides_no_loss_of_a_restore(
         tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
         wait_for_query(cluster, names[-1])
         create_backup(cluster, tmp_path / "backup")
-        kill_after_next_update(tap, lambda: wait_for_query(cluster, write_capture(directory, 1)[-1]))
+        acceptance = read_progress(tmp_path)[ACCEPTANCE]
+        wait_for_query(cluster, write_capture(directory, 1)[-1])
+        kill_when(tap, lambda: read_progress(tmp_path)[ACCEPTANCE] != acceptance, "the tap has the acknowledgment")
     else:
         cluster.run("send", directory)
         create_backup(cluster, tmp_path / "backup")
@@ -238,7 +237,8 @@ def test_later_event_hides_no_loss_of_a_restore(
         cluster.run("send", directory)
     if later_event == "interrupted_run":
         tap = cluster.start("send", "--follow", "--rate-mbit-s", 0.001, directory)
-        kill_after_next_update(tap, lambda: (directory / "2.pcap").write_bytes(build_capture(make_names("slow", 9999))))
+        (directory / "2.pcap").write_bytes(build_capture(make_names("slow", 9999)))
+        kill_when(tap, lambda: "open" in cluster.run("stream", "list").stdout, "the next generation is open")
     restore_backup(cluster, tmp_path / "backup")
     if later_event == "close":
         cluster.run("stream", "close", "captures")
@@ -575,8 +575,7 @@ def test_unwritable_last_generation_is_no_loss(cluster: Cluster, tmp_path: Path)
 def test_aborted_pipe_is_no_loss_of_a_released_directory(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
     write_capture(directory, 0)
     cluster.run("send", directory)
-    # Version 0.2.0 did not record its last generation.
-    next((tmp_path / "state").rglob("last-*")).unlink()
+    remove_acceptance(tmp_path)
     tap = start_tap(cluster, "--stream", directory.name)
     write_input(tap, build_capture(["pipe"]))
     wait_for_query(cluster, "pipe")
@@ -595,7 +594,7 @@ def test_released_directory_reports_an_abort_of_its_own_generation(
     write_capture(directory, 1)
     accept_without_results(cluster, lambda: cluster.run("send", directory))
     cluster.run("stream", "abort", directory.name)
-    next((tmp_path / "state").rglob("last-*")).unlink()
+    remove_acceptance(tmp_path)
     assert cluster.run("send", directory, check=False).returncode == ExitCode.UNAVAILABLE
 
 
@@ -644,12 +643,13 @@ def test_rerun_finds_a_python_continuation_whose_extension_was_aborted(cluster: 
     assert read_delivery(cluster).counts == dict.fromkeys([*names, "other"], 1)
 
 
-def send_with_an_outdated_ledger(cluster: Cluster, directory: Path, tmp_path: Path, command: str) -> str:
-    """`stream command` ends a generation with two files that the ledger lacks; the first is gone. Returns stderr."""
-    write_capture(directory, 0)
+@pytest.mark.parametrize("command", ["close", "abort"])
+def test_outdated_ledger_repeats_no_file(cluster: Cluster, directory: Path, tmp_path: Path, command: str) -> None:
+    """`stream command` ends a generation with two files that the ledger lacks, and the first is gone."""
+    names = write_capture(directory, 0)
     cluster.run("send", directory)
     shutil.copytree(tmp_path / "state", tmp_path / "backup")
-    names = write_capture(directory, 1) + write_capture(directory, 2, 50)
+    names += write_capture(directory, 1) + write_capture(directory, 2, 50)
     tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
     wait_for_query(cluster, names[-1])
     tap.kill()
@@ -657,12 +657,9 @@ def send_with_an_outdated_ledger(cluster: Cluster, directory: Path, tmp_path: Pa
     cluster.run("stream", command, directory.name)
     restore_state(tmp_path)
     (directory / "1.pcap").unlink()
-    write_capture(directory, 3)
-    return cluster.run("send", directory).stderr
-
-
-def test_outdated_ledger_reports_possible_repeats(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
-    assert "is repeated" in send_with_an_outdated_ledger(cluster, directory, tmp_path, "close")
+    names += write_capture(directory, 3)
+    cluster.run("send", directory)
+    assert read_delivery(cluster).counts == dict.fromkeys(names, 1)
 
 
 def check_rerun_after_an_abort_of_an_earlier_generation(

@@ -25,6 +25,7 @@ from test_tap_recovery import (
 )
 
 # In the file `progress`.
+ACCEPTANCE = slice(80, None)
 RELEASED_PACKET_COUNT = slice(24, 32)
 BOOT_HASH_OFFSET = 64
 
@@ -41,13 +42,18 @@ def directory(tmp_path: Path) -> Path:
 
 
 def change_boot_hash(progress: bytes) -> bytes:
-    content, crc = bytearray(progress[:-4]), 0xFFFFFFFF
+    content, crc = bytearray(progress[: ACCEPTANCE.start - 4]), 0xFFFFFFFF
     content[BOOT_HASH_OFFSET] ^= 1
     for byte in content:
         crc ^= byte
         for _ in range(8):
             crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
     return bytes(content) + (crc ^ 0xFFFFFFFF).to_bytes(4, "little")
+
+
+def remove_acceptance(tmp_path: Path) -> None:
+    """Gives the file `progress` the layout of version 0.2.0, which did not record what was accepted."""
+    os.truncate(next((tmp_path / "state").rglob("progress")), ACCEPTANCE.start)
 
 
 def read_progress(tmp_path: Path) -> bytes:

@@ -52,7 +52,7 @@ Outcome verify(const std::vector<GenerationState>& generations, ByteView input, 
   const auto load_hints = [&](uint32_t /*generation*/) {
     return std::vector{GenerationHint{.head = {known_head.begin(), known_head.end()}}};
   };
-  PrefixVerifier verifier(generations, load_hints, false, mappings, pending_aborts);
+  PrefixVerifier verifier(generations, load_hints, mappings, pending_aborts);
   ChunkCutter cutter(3000);
   cutter.append(input);
   cutter.finish();
@@ -119,7 +119,7 @@ TEST(PrefixVerifier, PredecessorThatExpiresAfterARecoveryIsNoLoss) {
     const InputMapping mapping{
         .start_offset = start, .offset_difference = start - kHeaderBytes, .had_predecessor = had_predecessor};
     PrefixVerifier verifier({make_generation(kGenerationCountPerHistory, input, start, input.size())}, load_no_hints,
-                            false, {decode<InputMapping>(encode(mapping))});
+                            {decode<InputMapping>(encode(mapping))});
     EXPECT_EQ(verifier.add_fragment(chunk), Verdict::kComplete);
     EXPECT_EQ(verifier.find_incomplete_generation(0).has_value(), !had_predecessor);
   }

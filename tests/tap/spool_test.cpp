@@ -184,7 +184,8 @@ TEST_F(SpoolTest, DamageOnBothSidesOfASegmentBoundaryLosesTwoFragments) {
 TEST_F(SpoolTest, CountsAnUnknownLossAfterAReboot) {
   append_fragments(*open_spool(), 0, 2);
   // The boot's hash follows the two positions, and the checksum is last.
-  std::string progress = read_file(directory / "progress");
+  // The acceptance has a checksum of its own.
+  std::string progress = read_file(directory / "progress").substr(0, 80);
   progress[2 * sizeof(InputPosition)] ^= 1;
   const uint32_t crc = compute_crc32c(to_bytes(progress).first(progress.size() - sizeof crc));
   std::memcpy(&progress[progress.size() - sizeof crc], &crc, sizeof crc);
