@@ -71,6 +71,7 @@ identifier by which other notes cite it.
 - [Validating and pruning pipeline versions](pipeline-versions.md)
 - [Revoking credentials](revoking-credentials.md)
 - [Rotating the cluster secret](secret-rotation.md)
+- [Quotas and erasure of tenants](tenants.md)
 
 ## Routes and load control
 

@@ -85,8 +85,9 @@ void check_archive(Simulation& simulation, const Schedule& schedule, Cluster& cl
     std::vector<ShardId> shards = caller.list_shards();
     std::erase_if(shards, [&](ShardId shard) { return shard.node == excluded_node; });
     for (size_t index = 0; index < schedule.streams.size(); index += step) {
-      const std::string violation =
-          check_stream(caller, shards, schedule.streams[index], index, history, lost_node_count <= 1);
+      const StreamPlan& plan = schedule.streams[index];
+      const bool expects_all = lost_node_count <= 1 && !caller.get_map().is_tenant_deleted(plan.tenant);
+      const std::string violation = check_stream(caller, shards, plan, index, history, expects_all);
       if (!violation.empty()) {
         const std::string excluded_name =
             excluded_node == kNoNode ? "no node" : caller.get_map().nodes[excluded_node].name;

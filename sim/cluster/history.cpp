@@ -113,7 +113,8 @@ void History::record_accepted(size_t stream, uint64_t next_sequence) {
 void History::record_refusal(size_t stream, const StreamRefused& refusal) {
   spdlog::debug("stream{} is refused: {}", stream, refusal.message);
   streams_[stream].is_refused = true;
-  if (!may_abort(stream) || refusal.cause != StreamRefused::Cause::kDataLost) {
+  const bool is_deleted = maps_.get_map().is_tenant_deleted(schedule_.streams[stream].tenant);
+  if (!is_deleted && (!may_abort(stream) || refusal.cause != StreamRefused::Cause::kDataLost)) {
     report_violation("P1", fmt::format("stream{} is refused: {}", stream, refusal.message));
   }
 }

@@ -44,6 +44,15 @@ class SimulatedArchiveFiles final : public ArchiveFiles {
     file.time_s = loop_.get_wall_time_s();
   }
 
+  void zero_ranges(const std::string& name, std::span<const FileRange> ranges) override {
+    begin_change(name);
+    Bytes& bytes = get_bytes(name);
+    for (const auto& [offset, size] : ranges) {
+      require(offset + size <= bytes.size(), "write", name);
+      std::fill_n(bytes.data() + offset, size, 0);
+    }
+  }
+
   void rename(const std::string& old_name, const std::string& new_name) override {
     image_.has_lost_segment |= image_.are_syncs_failing && parse_log_file(old_name).has_value();
     begin_change(old_name);

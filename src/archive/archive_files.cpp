@@ -1,6 +1,7 @@
 #include "archive/archive_files.h"
 
 #include <condition_variable>
+#include <cstring>
 #include <deque>
 #include <mutex>
 #include <thread>
@@ -79,6 +80,29 @@ class ArchiveDirectory final : public ArchiveFiles {
     if (is_new) {
       synchronize_parent(name);
     }
+  }
+
+  void zero_ranges(const std::string& name, std::span<const FileRange> ranges) override {
+    constexpr uint64_t kMaxWriteBytes = 1U << 20;
+    const FileDescriptor file(open((directory_ / name).c_str(), O_RDWR | O_CLOEXEC));
+    struct stat status {};
+    check(file.is_valid() && fstat(file.get(), &status) == 0, "open", name);
+    const Bytes zeros(kMaxWriteBytes);
+    Bytes bytes(kMaxWriteBytes);
+    for (const FileRange& range : ranges) {
+      for (uint64_t offset = range.offset; offset < range.offset + range.size; offset += kMaxWriteBytes) {
+        const size_t size = std::min(kMaxWriteBytes, range.offset + range.size - offset);
+        // Most ranges are zero already if the file has been erased before.
+        const bool is_zero = std::cmp_equal(pread(file.get(), bytes.data(), size, static_cast<off_t>(offset)), size) &&
+                             std::memcmp(bytes.data(), zeros.data(), size) == 0;
+        errno = ENOSPC;
+        check(is_zero || std::cmp_equal(pwrite(file.get(), zeros.data(), size, static_cast<off_t>(offset)), size),
+              "write", name);
+      }
+    }
+    const std::array<timespec, 2> times = {status.st_atim, status.st_mtim};
+    check(futimens(file.get(), times.data()) == 0 && fsync(file.get()) == 0, "write", name);
+    posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
 
   void rename(const std::string& old_name, const std::string& new_name) override {

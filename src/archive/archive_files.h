@@ -23,6 +23,11 @@ struct ArchiveFileStatus {
   int64_t time_s = 0;
 };
 
+struct FileRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
 struct FileRead {
   uint64_t offset = 0;
   MutableByteView destination;
@@ -42,6 +47,8 @@ class ArchiveFiles {
   virtual void read(const std::string& name, std::span<const FileRead> reads) = 0;
   /// Creates the file if need be.
   virtual void write(const std::string& name, uint64_t offset, ByteView bytes) = 0;
+  /// Overwrites ranges of the file with zeros, and keeps its time.
+  virtual void zero_ranges(const std::string& name, std::span<const FileRange> ranges) = 0;
   virtual void rename(const std::string& old_name, const std::string& new_name) = 0;
   /// The file need not exist.
   virtual void remove(const std::string& name) = 0;

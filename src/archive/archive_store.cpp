@@ -188,7 +188,8 @@ bool ArchiveStore::take_segment(const SegmentIdentity& segment, uint64_t unalloc
       ring_.archive_segment(segment);
       has_free_file = false;
       // The log overwrites a recycled file without allocating blocks, which keeps its synced writes fast.
-      has_free_file = expire_oldest_file(time_s) && ring_.recycle_oldest_file(segment);
+      has_free_file = eraser_.may_recycle(ring_.find_oldest_file()->name) && expire_oldest_file(time_s) &&
+                      ring_.recycle_oldest_file(segment);
     });
   }
   ring_.remove_log_segment(segment);
@@ -200,6 +201,9 @@ bool ArchiveStore::take_segment(const SegmentIdentity& segment, uint64_t unalloc
 void ArchiveStore::store_chunks(const StoreChunks& request, uint64_t segment_id, int64_t time_s) {
   if (!is_loaded_) {
     throw Error(ExitCode::kFailure, status_.error);
+  }
+  if (get_policy()->is_deleted(request.stream.tenant)) {
+    return;
   }
   Bytes file;
   JournalBlock block{index_.get_indexed_position()};
@@ -273,17 +277,59 @@ void ArchiveStore::publish_status() {
     start_time_s = std::min(start_time_s, file.first_time_s);
   }
   status_.start_time_s = start_time_s == INT64_MAX ? 0 : std::max(start_time_s, expired_time_s_);
-  const std::lock_guard lock(status_mutex_);
+  const std::lock_guard lock(mutex_);
   published_status_ = status_;
 }
 
 ArchiveStore::Status ArchiveStore::get_status() const {
-  const std::lock_guard lock(status_mutex_);
+  const std::lock_guard lock(mutex_);
   return published_status_;
 }
 
-PayloadState ArchiveStore::get_payload_state(const ChunkRecord& record, int64_t time_s) const {
-  if (is_expired(record.descriptor.stored_time_s, time_s)) {
+void ArchiveStore::set_policy(ArchiveEraser::PolicyPointer policy) {
+  const std::lock_guard lock(mutex_);
+  policy_ = std::move(policy);
+}
+
+ArchiveEraser::PolicyPointer ArchiveStore::get_policy() const {
+  const std::lock_guard lock(mutex_);
+  return policy_;
+}
+
+ArchiveStore::ErasureState ArchiveStore::run_erasure_step(int64_t time_s) {
+  ErasureState state = ErasureState::kFailed;
+  if (!is_loaded_) {
+    return state;
+  }
+  try_change([&] {
+    if (is_deletion_requested_) {
+      eraser_.plan_deletion(get_policy(), time_s);
+      is_deletion_requested_ = false;
+    } else if (eraser_.has_steps()) {
+      eraser_.run_step();
+    } else if (const auto policy = get_policy(); policy->has_retention()) {
+      eraser_.plan_expiry(policy, time_s);
+    }
+    state = eraser_.has_steps() ? ErasureState::kIncomplete : ErasureState::kComplete;
+  });
+  publish_status();
+  return state;
+}
+
+int64_t ArchiveStore::find_expiry_time_s(const std::string& tenant, int64_t time_s) const {
+  return std::max(get_policy()->find_expiry_time_s(tenant, time_s),
+                  limits_.retention_s > 0 ? time_s - limits_.retention_s : INT64_MIN);
+}
+
+std::vector<StreamListing> ArchiveStore::list_streams(const ListStreams& request) const {
+  std::vector<StreamListing> listings = index_.list_streams(request);
+  std::erase_if(listings,
+                [policy = get_policy()](const auto& listing) { return policy->is_deleted(listing.stream.tenant); });
+  return listings;
+}
+
+PayloadState ArchiveStore::get_payload_state(const ChunkRecord& record, int64_t expiry_time_s) const {
+  if (record.descriptor.stored_time_s < expiry_time_s) {
     return PayloadState::kExpired;
   }
   if (record.extents.empty() && record.descriptor.get_payload_bytes() > 0) {
@@ -299,9 +345,10 @@ PayloadState ArchiveStore::get_payload_state(const ChunkRecord& record, int64_t 
 }
 
 std::vector<ListedChunk> ArchiveStore::list_chunks(const ListChunks& request, int64_t time_s) const {
+  const int64_t expiry_time_s = find_expiry_time_s(request.stream.tenant, time_s);
   std::vector<ListedChunk> chunks;
   index_.visit_chunks(request.stream, request.first_sequence, request.end_sequence, [&](ChunkRecord& record) {
-    const PayloadState state = get_payload_state(record, time_s);
+    const PayloadState state = get_payload_state(record, expiry_time_s);
     const bool may_have_flow =
         request.flow_hashes.empty() || std::ranges::any_of(request.flow_hashes, [&](uint64_t hash) {
           return may_contain_flow(record.flow_filter, hash);
@@ -314,16 +361,17 @@ std::vector<ListedChunk> ArchiveStore::list_chunks(const ListChunks& request, in
 
 Bytes ArchiveStore::read_chunks(const ReadChunks& request, int64_t time_s) const {
   const std::vector<ChunkPart>& parts = request.parts;
+  const int64_t expiry_time_s = find_expiry_time_s(request.stream.tenant, time_s);
   std::map<ChunkIdentity, ChunkRecord> records;
   std::map<ChunkIdentity, PayloadState> states;
-  index_.visit_chunks(request.stream, parts.front().identity.sequence, parts.back().identity.sequence + 1,
-                      [&](ChunkRecord& record) {
-                        const ChunkIdentity identity = record.descriptor.identity;
-                        if (const PayloadState state = get_payload_state(record, time_s); state > states[identity]) {
-                          states[identity] = state;
-                          records[identity] = std::move(record);
-                        }
-                      });
+  index_.visit_chunks(
+      request.stream, parts.front().identity.sequence, parts.back().identity.sequence + 1, [&](ChunkRecord& record) {
+        const ChunkIdentity identity = record.descriptor.identity;
+        if (const PayloadState state = get_payload_state(record, expiry_time_s); state > states[identity]) {
+          states[identity] = state;
+          records[identity] = std::move(record);
+        }
+      });
   size_t byte_count = 0;
   for (const ChunkPart& part : parts) {
     byte_count += part.size;
@@ -351,7 +399,8 @@ Bytes ArchiveStore::read_chunks(const ReadChunks& request, int64_t time_s) const
     if (!is_intact[index]) {
       // A recycled file has the bytes of other tenants there.
       std::ranges::fill(destination, 0);
-      const bool has_expired = get_payload_state(records.at(parts[index].identity), time_s) == PayloadState::kExpired;
+      const bool has_expired =
+          get_payload_state(records.at(parts[index].identity), expiry_time_s) == PayloadState::kExpired;
       state = static_cast<uint8_t>(has_expired ? PayloadState::kExpired : PayloadState::kAbsent);
     }
   });

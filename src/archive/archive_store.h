@@ -2,8 +2,7 @@
 
 #include <functional>
 
-#include "archive/chunk_index.h"
-#include "archive/segment_ring.h"
+#include "archive/archive_eraser.h"
 
 namespace eagerpipe {
 
@@ -45,6 +44,8 @@ class ArchiveStore {
     std::string error;
   };
 
+  enum class ErasureState : uint8_t { kComplete, kIncomplete, kFailed };
+
   ArchiveStore(ArchiveFiles& files, Limits limits, EntryParser parse_entry)
       : files_(files), limits_(limits), parse_entry_(std::move(parse_entry)), ring_(files), index_(files) {}
 
@@ -56,7 +57,15 @@ class ArchiveStore {
   void store_chunks(const StoreChunks& request, uint64_t segment_id, int64_t time_s);
   Status get_status() const;
 
-  std::vector<StreamListing> list_streams(const ListStreams& request) const { return index_.list_streams(request); }
+  /// Any thread may call it. Queries follow it at once.
+  void set_policy(ArchiveEraser::PolicyPointer policy);
+  void suspend_recycling() { eraser_.suspend_recycling(); }
+  /// The next steps erase the deleted tenants.
+  void request_deletion() { is_deletion_requested_ = true; }
+  /// Erases a part of what the policy does not keep.
+  ErasureState run_erasure_step(int64_t time_s);
+
+  std::vector<StreamListing> list_streams(const ListStreams& request) const;
   std::vector<ListedChunk> list_chunks(const ListChunks& request, int64_t time_s) const;
   /// Returns the reply. The parts are within the limits of a request.
   Bytes read_chunks(const ReadChunks& request, int64_t time_s) const;
@@ -76,13 +85,18 @@ class ArchiveStore {
   void enforce_limits(int64_t time_s);
   void publish_status();
 
-  PayloadState get_payload_state(const ChunkRecord& record, int64_t time_s) const;
+  ArchiveEraser::PolicyPointer get_policy() const;
+  /// The tenant's chunks that were stored before the result have expired.
+  int64_t find_expiry_time_s(const std::string& tenant, int64_t time_s) const;
+  PayloadState get_payload_state(const ChunkRecord& record, int64_t expiry_time_s) const;
 
   ArchiveFiles& files_;
   const Limits limits_;
   const EntryParser parse_entry_;
   SegmentRing ring_;
   ChunkIndex index_;
+  ArchiveEraser eraser_{ring_, index_};
+  bool is_deletion_requested_ = false;
   bool is_loaded_ = false;
   /// Of the log's segments, by sequence.
   std::map<uint64_t, uint64_t> salts_;
@@ -91,8 +105,10 @@ class ArchiveStore {
   /// The last write of the newest file that has expired.
   int64_t expired_time_s_ = 0;
   Status status_;
-  mutable std::mutex status_mutex_;
+  /// Guards the next two.
+  mutable std::mutex mutex_;
   Status published_status_;
+  ArchiveEraser::PolicyPointer policy_ = std::make_shared<RetentionPolicy>();
 };
 
 }  // namespace eagerpipe

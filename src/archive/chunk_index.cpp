@@ -87,10 +87,15 @@ void ChunkIndex::load(const std::vector<ArchiveFileStatus>& files) {
   }
 }
 
+std::pair<IndexDirectory, uint64_t> ChunkIndex::read_directory(uint64_t number, uint64_t file_bytes) const {
+  const std::string name = format_index_name(number);
+  const uint64_t end_offset = file_bytes - std::min<uint64_t>(file_bytes, sizeof(uint64_t));
+  const auto offset = std::min(end_offset, read_object<uint64_t>(files_.read_range(name, end_offset, 8)));
+  return {decode_block<IndexDirectory>(files_.read_range(name, offset, end_offset - offset)), offset};
+}
+
 void ChunkIndex::load_index_file(uint64_t number, const ArchiveFileStatus& file) {
-  const uint64_t end_offset = file.size - std::min<uint64_t>(file.size, sizeof(uint64_t));
-  const auto offset = std::min(end_offset, read_object<uint64_t>(files_.read_range(file.name, end_offset, 8)));
-  auto directory = decode_block<IndexDirectory>(files_.read_range(file.name, offset, end_offset - offset));
+  IndexDirectory directory = read_directory(number, file.size).first;
   indexed_position_ = directory.indexed_position;
   const std::lock_guard lock(mutex_);
   insert_directory(number, file.size, std::move(directory));
@@ -192,7 +197,11 @@ void ChunkIndex::clear_journal() {
 }
 
 void ChunkIndex::insert_directory(uint64_t number, uint64_t file_bytes, IndexDirectory directory) {
+  std::vector<std::string> tenants;
   for (auto& [key, runs] : directory.streams) {
+    if (tenants.empty() || tenants.back() != key.tenant) {
+      tenants.push_back(key.tenant);
+    }
     Stream& stream = streams_[std::move(key)];
     for (const IndexRun& run : runs) {
       stream.runs.emplace_back(number, run);
@@ -201,7 +210,8 @@ void ChunkIndex::insert_directory(uint64_t number, uint64_t file_bytes, IndexDir
   for (const uint64_t segment_id : directory.segment_ids) {
     ++reference_counts_[segment_id];
   }
-  index_files_[number] = {file_bytes, directory.first_time_s, directory.last_time_s, std::move(directory.segment_ids)};
+  index_files_[number] = {file_bytes, directory.first_time_s, directory.last_time_s, std::move(directory.segment_ids),
+                          std::move(tenants)};
 }
 
 void ChunkIndex::release_segments(const std::vector<uint64_t>& segment_ids) {
@@ -216,7 +226,7 @@ void ChunkIndex::remove_index_file(uint64_t number, int64_t time_s) {
   {
     const std::lock_guard lock(mutex_);
     for (auto& [key, stream] : streams_) {
-      const auto runs = std::ranges::equal_range(stream.runs, number, {}, &std::pair<uint64_t, IndexRun>::first);
+      const auto runs = std::ranges::equal_range(stream.runs, number, {}, &NumberedRun::first);
       for (const auto& [file_number, run] : runs) {
         stream.expired.extend(run.is_committed ? run.span : ChunkSpan{});
         stream.expiry_time_s = time_s;
@@ -234,6 +244,84 @@ void ChunkIndex::remove_index_file(uint64_t number, int64_t time_s) {
     spdlog::warn("{}", error.what());
   }
   files_.remove(format_index_name(number));
+}
+
+std::vector<uint64_t> ChunkIndex::list_files_with_segment(uint64_t segment_id) const {
+  std::vector<uint64_t> numbers;
+  for (const auto& [number, file] : index_files_) {
+    if (std::ranges::count(file.segment_ids, segment_id) > 0) {
+      numbers.push_back(number);
+    }
+  }
+  if (std::ranges::count(journal_.segment_ids, segment_id) > 0) {
+    numbers.push_back(journal_number_);
+  }
+  return numbers;
+}
+
+void ChunkIndex::visit_file_chunks(uint64_t number,
+                                   absl::FunctionRef<void(const StreamKey&, const ChunkRecord&)> visitor) const {
+  const bool is_journal = number == journal_number_;
+  const Bytes file =
+      is_journal ? Bytes() : files_.read_range(format_index_name(number), 0, index_files_.at(number).size);
+  for (const auto& [key, stream] : streams_) {
+    for (const ChunkRecord& record :
+         std::span(stream.journal_records).first(is_journal ? stream.journal_records.size() : 0)) {
+      visitor(key, record);
+    }
+    for (const auto& [file_number, run] : std::ranges::equal_range(stream.runs, number, {}, &NumberedRun::first)) {
+      ByteView block = ByteView(file).subspan(run.block_offset, run.block_bytes);
+      if (const std::optional<ByteView> body = take_block(block)) {
+        for (const ChunkRecord& record : decode<std::vector<ChunkRecord>>(*body)) {
+          visitor(key, record);
+        }
+      }
+    }
+  }
+}
+
+void ChunkIndex::remove_tenants(uint64_t number, int64_t time_s,
+                                absl::FunctionRef<Removal(const std::string&)> choose_removal) {
+  IndexFile& index_file = index_files_.at(number);
+  auto [directory, directory_offset] = read_directory(number, index_file.size);
+  // The other blocks keep their offsets, which a concurrent query may be about to read.
+  Bytes file = files_.read_range(format_index_name(number), 0, directory_offset);
+  std::vector<IndexDirectory::Stream> removed_streams;
+  for (IndexDirectory::Stream& stream : std::exchange(directory.streams, {})) {
+    (choose_removal(stream.key.tenant) == Removal::kKeep ? directory.streams : removed_streams)
+        .push_back(std::move(stream));
+  }
+  for (const auto& [key, runs] : removed_streams) {
+    const Removal removal = choose_removal(key.tenant);
+    const std::lock_guard lock(mutex_);
+    Stream& stream = streams_[key];
+    for (const IndexRun& run : runs) {
+      std::fill_n(&file.at(run.block_offset), run.block_bytes, 0);
+      stream.expired.extend(run.is_committed && removal == Removal::kExpire ? run.span : ChunkSpan{});
+    }
+    stream.expiry_time_s = time_s;
+    std::erase_if(stream.runs, [number](const NumberedRun& run) { return run.first == number; });
+    if (removal == Removal::kForget && stream.runs.empty() && stream.journal_records.empty()) {
+      streams_.erase(key);
+    }
+  }
+  append_block(file, encode(directory));
+  append_bytes(file, view_object(directory_offset));
+  write_expired_streams();
+  replace_file(format_index_name(number), file);
+  index_bytes_ -= std::exchange(index_file.size, file.size()) - file.size();
+  std::erase_if(index_file.tenants,
+                [&](const std::string& tenant) { return choose_removal(tenant) != Removal::kKeep; });
+}
+
+void ChunkIndex::forget_expired_streams(absl::FunctionRef<bool(const std::string&)> is_forgotten) {
+  {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(streams_, [&](const auto& entry) {
+      return entry.second.runs.empty() && entry.second.journal_records.empty() && is_forgotten(entry.first.tenant);
+    });
+  }
+  write_expired_streams();
 }
 
 void ChunkIndex::write_expired_streams() {
@@ -281,7 +369,7 @@ std::vector<StreamListing> ChunkIndex::list_streams(const ListStreams& request) 
     const auto add_run = [&](const IndexRun& run) {
       append_span(run.is_committed ? listing.spans : listing.uncommitted_spans, run.span, is_summary);
     };
-    std::ranges::for_each(stream.runs, add_run, &std::pair<uint64_t, IndexRun>::second);
+    std::ranges::for_each(stream.runs, add_run, &NumberedRun::second);
     std::ranges::for_each(split_into_runs(stream.journal_records), add_run, &std::pair<IndexRun, size_t>::first);
     listings.push_back(std::move(listing));
   }
@@ -291,7 +379,7 @@ std::vector<StreamListing> ChunkIndex::list_streams(const ListStreams& request) 
 void ChunkIndex::visit_chunks(const StreamKey& stream, uint64_t first_sequence, uint64_t end_sequence,
                               absl::FunctionRef<void(ChunkRecord&)> visitor) const {
   std::vector<ChunkRecord> records;
-  std::vector<std::pair<uint64_t, IndexRun>> runs;
+  std::vector<NumberedRun> runs;
   {
     const std::lock_guard lock(mutex_);
     const auto found = streams_.find(stream);

@@ -23,7 +23,11 @@ class ChunkIndex {
     int64_t first_time_s = INT64_MAX;
     int64_t last_time_s = 0;
     std::vector<uint64_t> segment_ids;
+    /// Those that have runs. It is empty for the journal.
+    std::vector<std::string> tenants;
   };
+
+  enum class Removal : uint8_t { kKeep, kExpire, kForget };
 
   explicit ChunkIndex(ArchiveFiles& files) : files_(files) {}
 
@@ -49,15 +53,27 @@ class ChunkIndex {
   bool has_extent_in(uint64_t segment_id) const { return reference_counts_.contains(segment_id); }
   uint64_t get_file_bytes() const { return index_bytes_ + journal_.size; }
 
+  /// The numbers of the index files and of the journal that name the segment.
+  std::vector<uint64_t> list_files_with_segment(uint64_t segment_id) const;
+  /// Visits the records of an index file or of the journal, except those of damaged blocks. Throws Error.
+  void visit_file_chunks(uint64_t number, absl::FunctionRef<void(const StreamKey&, const ChunkRecord&)> visitor) const;
+  /// Writes an index file again without the runs of some tenants. Throws Error.
+  void remove_tenants(uint64_t number, int64_t time_s, absl::FunctionRef<Removal(const std::string&)> choose_removal);
+  /// Removes what the file `expired` says about some tenants. Throws Error.
+  void forget_expired_streams(absl::FunctionRef<bool(const std::string&)> is_forgotten);
+
   std::vector<StreamListing> list_streams(const ListStreams& request) const;
   /// Visits the records with a sequence in [first_sequence, end_sequence), except those of unreadable blocks.
   void visit_chunks(const StreamKey& stream, uint64_t first_sequence, uint64_t end_sequence,
                     absl::FunctionRef<void(ChunkRecord&)> visitor) const;
 
  private:
+  /// With the number of its index file.
+  using NumberedRun = std::pair<uint64_t, IndexRun>;
+
   struct Stream {
-    /// With the number of their index file, ascending.
-    std::vector<std::pair<uint64_t, IndexRun>> runs;
+    /// In order of their files.
+    std::vector<NumberedRun> runs;
     /// In order of their identities.
     std::vector<ChunkRecord> journal_records;
     ChunkSpan expired;
@@ -66,6 +82,8 @@ class ChunkIndex {
 
   void load_index_file(uint64_t number, const ArchiveFileStatus& file);
   void load_journal(const ArchiveFileStatus& file);
+  /// Returns the directory and its offset.
+  std::pair<IndexDirectory, uint64_t> read_directory(uint64_t number, uint64_t file_bytes) const;
   void insert_chunks(std::vector<StreamChunk> chunks);
   /// The caller holds the mutex.
   void insert_directory(uint64_t number, uint64_t file_bytes, IndexDirectory directory);

@@ -1,5 +1,6 @@
 #include "archive/segment_ring.h"
 
+#include <algorithm>
 #include <map>
 
 #include <absl/strings/numbers.h>
@@ -103,6 +104,37 @@ std::optional<std::string> SegmentRing::find_name(uint64_t segment_id) const {
   const std::lock_guard lock(name_mutex_);
   const auto name = names_.find(segment_id);
   return name == names_.end() ? std::nullopt : std::optional(name->second);
+}
+
+void SegmentRing::visit_files(absl::FunctionRef<void(uint64_t, const std::string&)> visitor) const {
+  for (const RingFile& file : ring_) {
+    visitor(file.segment_id, file.status.name);
+  }
+}
+
+std::optional<uint64_t> SegmentRing::find_segment_id(const std::string& name) const {
+  const auto file =
+      std::ranges::partition_point(ring_, [&](const RingFile& other) { return other.status.name < name; });
+  return file == ring_.end() || file->status.name != name ? std::nullopt : std::optional(file->segment_id);
+}
+
+bool SegmentRing::is_in_log(uint64_t segment_id) const {
+  const std::optional<std::string> name = find_name(segment_id);
+  return name && !name->starts_with(kArchivePrefix);
+}
+
+void SegmentRing::zero_file_except(const std::string& name, std::vector<FileRange> retained_ranges) {
+  const uint64_t file_bytes = files_.get_status(name).size;
+  std::ranges::sort(retained_ranges, {}, &FileRange::offset);
+  retained_ranges.push_back({file_bytes});
+  std::vector<FileRange> gaps;
+  for (uint64_t offset = 0; const FileRange& range : retained_ranges) {
+    if (const uint64_t end_offset = std::min(range.offset, file_bytes); offset < end_offset) {
+      gaps.push_back({offset, end_offset - offset});
+    }
+    offset = std::max(offset, range.offset + range.size);
+  }
+  files_.zero_ranges(name, gaps);
 }
 
 bool SegmentRing::contains(uint64_t segment_id) const {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "archive/archive_files.h"
 #include "storage/segment_archive.h"
@@ -38,6 +39,14 @@ class SegmentRing {
   const ArchiveFileStatus* find_oldest_file() const { return ring_.empty() ? nullptr : &ring_.front().status; }
   uint64_t get_file_bytes() const { return file_bytes_; }
   size_t get_file_count() const { return ring_.size(); }
+
+  /// Visits the ring's files with their segment identifiers, the oldest first. That is also the order of their names.
+  void visit_files(absl::FunctionRef<void(uint64_t, const std::string&)> visitor) const;
+  /// Null unless the ring has that file.
+  std::optional<uint64_t> find_segment_id(const std::string& name) const;
+  bool is_in_log(uint64_t segment_id) const;
+  /// Zeroes a file of the ring, apart from `retained_ranges`, which may overlap and are in any order.
+  void zero_file_except(const std::string& name, std::vector<FileRange> retained_ranges);
 
   bool contains(uint64_t segment_id) const;
   void read(uint64_t segment_id, std::span<const FileRead> reads) const;

@@ -12,6 +12,8 @@ constexpr size_t kMaxBatchEntryCount = 2048;
 constexpr Duration kBatchInterval = 1s;
 /// A failure of the index that outlasts this many batches costs packets, because the log must not grow for it.
 constexpr size_t kMaxRetryCount = 8;
+/// Between searches for chunks beyond a tenant's retention, and before the repetition of a failed step.
+constexpr Duration kErasureInterval = 5s;
 
 }  // namespace
 
@@ -121,6 +123,50 @@ void ShardArchive::submit_query(bool is_synchronized, std::function<void(const A
 
 void ShardArchive::submit_change(std::function<void(ArchiveStore&)> job, std::function<void()> on_done) {
   write_queue_->submit_job([this, job = std::move(job)] { job(store_); }, std::move(on_done));
+}
+
+void ShardArchive::set_tenants(const std::vector<TenantInfo>& tenants) {
+  if (tenants != tenants_) {
+    tenants_ = tenants;
+    store_.set_policy(std::make_shared<RetentionPolicy>(tenants));
+    submit_erasure_step();
+  }
+}
+
+void ShardArchive::suspend_recycling() {
+  submit_change([](ArchiveStore& store) { store.suspend_recycling(); }, [] {});
+}
+
+void ShardArchive::erase_deleted_tenants(std::function<void()> on_done) {
+  // The deleted tenants' last entries may not be indexed yet.
+  submit_batch([this, on_done = std::move(on_done)] {
+    deletion_handler_ = on_done;
+    submit_erasure_step();
+  });
+}
+
+void ShardArchive::submit_erasure_step() {
+  using State = ArchiveStore::ErasureState;
+  if (std::exchange(is_erasure_step_running_, true)) {
+    return;
+  }
+  const bool starts_deletion = deletion_handler_ && !std::exchange(is_deletion_submitted_, true);
+  const auto state = std::make_shared<State>();
+  submit_change(
+      [=, time_s = loop_.get_wall_time_s()](ArchiveStore& store) {
+        if (starts_deletion) {
+          store.request_deletion();
+        }
+        *state = store.run_erasure_step(time_s);
+      },
+      [this, state] {
+        is_erasure_step_running_ = false;
+        const bool is_due = *state == State::kIncomplete || (deletion_handler_ && !is_deletion_submitted_);
+        erasure_timer_.start_after(is_due ? 0s : kErasureInterval);
+        if (*state == State::kComplete && std::exchange(is_deletion_submitted_, false)) {
+          std::exchange(deletion_handler_, nullptr)();
+        }
+      });
 }
 
 nlohmann::json ShardArchive::get_status() const {

@@ -29,9 +29,17 @@ class ShardArchive final : public SegmentArchive {
   void submit_change(std::function<void(ArchiveStore&)> job, std::function<void()> on_done);
   nlohmann::json get_status() const;
 
+  void set_tenants(const std::vector<TenantInfo>& tenants);
+  /// Precedes the erasure of the log, which must not get a file with the bytes of a deleted tenant afterwards.
+  void suspend_recycling();
+  /// Follows the erasure of the log. One call is outstanding at most.
+  void erase_deleted_tenants(std::function<void()> on_done);
+
  private:
   /// Calls `on_stored` after the entries that are reported by now are indexed.
   void submit_batch(std::function<void()> on_stored = nullptr);
+  /// Each step is a job of its own, so the log's jobs wait for one file at most.
+  void submit_erasure_step();
 
   EventLoop& loop_;
   const ArchiveStore::Limits limits_;
@@ -48,6 +56,12 @@ class ShardArchive final : public SegmentArchive {
   /// The freed segments of the recovered log, which wait for its entries.
   std::vector<std::function<void()>> early_releases_;
   Timer batch_timer_;
+  std::vector<TenantInfo> tenants_;
+  bool is_erasure_step_running_ = false;
+  /// Of erase_deleted_tenants, and whether the store has that request.
+  std::function<void()> deletion_handler_;
+  bool is_deletion_submitted_ = false;
+  Timer erasure_timer_{loop_, [this] { submit_erasure_step(); }};
   /// These are destroyed first, because their jobs use the store.
   std::unique_ptr<JobQueue> write_queue_;
   std::unique_ptr<JobQueue> read_queue_;

@@ -79,11 +79,13 @@ struct Heartbeat {
   /// The union of the shards' ShardContext::unreachable_nodes, and that of their slow_nodes.
   std::vector<NodeId> unreachable_nodes;
   std::vector<NodeId> slow_nodes;
+  /// One per shard, like `reports`.
+  std::vector<TenantReport> tenant_reports;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(map_version, is_drain_requested, reports, pipeline_usages, stage_error, time_ns, map_identity,
-            received_heartbeats, unreachable_nodes, slow_nodes);
+            received_heartbeats, unreachable_nodes, slow_nodes, tenant_reports);
   }
 };
 

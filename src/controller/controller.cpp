@@ -8,6 +8,7 @@
 #include "controller/map_clock.h"
 #include "controller/map_history.h"
 #include "controller/partition_repair.h"
+#include "controller/tenant_edits.h"
 #include "controller/upgrade_check.h"
 #include "routing/epoch.h"
 
@@ -133,6 +134,7 @@ void Controller::tick() {
     is_changed |= plan_role(role, is_move_round);
   }
   is_changed |= is_move_round && prune_pipelines(draft_, membership_);
+  is_changed |= advance_erasure(draft_, membership_);
   draft_.version += is_changed || encode_exclusions() != stored_exclusions_ ? 1 : 0;
   advance_pipeline_request();
   if (draft_.has_holders() && !stored_map_->has_holders()) {

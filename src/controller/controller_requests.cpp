@@ -8,6 +8,7 @@
 #include "controller/map_edits.h"
 #include "controller/map_history.h"
 #include "controller/partition_repair.h"
+#include "controller/tenant_edits.h"
 
 namespace eagerpipe {
 namespace {
@@ -89,7 +90,7 @@ void Controller::handle_request(std::string_view name, const nlohmann::json& arg
 
 void Controller::execute_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
                                  const ReplyHandler& reply) {
-  if (name == "status" || name == "recover" || name == "apply_pipeline") {
+  if (name == "status" || name == "recover" || name == "apply_pipeline" || name == "list_tenants") {
     require_administrator(caller);
   }
   if (name == "status") {
@@ -101,6 +102,9 @@ void Controller::execute_request(std::string_view name, const nlohmann::json& ar
     return store_draft();
   }
   require_established_map();
+  if (name == "list_tenants") {
+    return queue_reply(list_tenants(draft_, membership_), {}, reply);
+  }
   if (name == "apply_pipeline") {
     return propose_pipeline(arguments, reply);
   }

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "controller/map_store.h"
 #include "controller/secret_edits.h"
+#include "controller/tenant_edits.h"
 #include "routing/consumer_access.h"
 #include "routing/map_transfer.h"
 
@@ -59,6 +60,9 @@ json create_consumer(ClusterMap& map, const json& arguments, const PeerIdentity&
   if (!is_valid_name(consumer.name) || !(consumer.tenant.empty() || is_valid_name(consumer.tenant))) {
     refuse("consumer name {:?} or tenant {:?} is invalid; expected 1 to 64 letters, digits, '_' or '-'", consumer.name,
            consumer.tenant);
+  }
+  if (map.is_tenant_deleted(consumer.tenant)) {
+    refuse("tenant {} is deleted", consumer.tenant);
   }
   if (const auto existing = std::ranges::find(map.consumers, consumer.name, &ConsumerInfo::name);
       existing != map.consumers.end()) {
@@ -213,6 +217,12 @@ json edit_map(ClusterMap& map, std::string_view name, const json& arguments, con
   }
   if (name == "revoke_credential") {
     return revoke_credential(map, arguments.at("id"), caller);
+  }
+  if (name == "set_tenant") {
+    return set_tenant(map, arguments);
+  }
+  if (name == "delete_tenant") {
+    return delete_tenant(map, arguments.at("name"));
   }
   refuse("the controller has no request {:?}", name);
 }

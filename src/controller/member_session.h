@@ -152,8 +152,13 @@ class MemberSession : public LinkHandler {
     const bool confirms_first_map = is_first_map_in_flight() && heartbeat.map_version > 0;
     member_->heartbeat = std::move(heartbeat);
     owner_.detector_.record_heartbeat(*member_);
+    const TenantShares shares = owner_.quota_allocator_.allocate_shares(
+        member_->node.incarnation, member_->heartbeat.tenant_reports, owner_.loop_.get_time());
     if (owner_.is_leader_) {
       link_->send_message(kLeaderIsAliveType, encode(member_->heartbeat.time_ns));
+    }
+    if (owner_.is_leader_ && !shares.shards.empty()) {
+      send_fragments(*link_, TenantShares::kType, encode(shares));
     }
     if (confirms_first_map) {
       owner_.send_first_maps();

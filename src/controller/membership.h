@@ -8,6 +8,7 @@
 
 #include "controller/exclusion.h"
 #include "controller/failure_detector.h"
+#include "controller/quota_allocator.h"
 #include "routing/map_transfer.h"
 #include "routing/map_view.h"
 #include "transport/transport.h"
@@ -87,6 +88,7 @@ class Membership {
   Duration last_join_time_{};
   std::map<std::string, Member> members_;
   FailureDetector detector_;
+  QuotaAllocator quota_allocator_;
   std::list<MemberSession> sessions_;
   std::map<uint32_t, PendingProbe::weak_type> probes_;
   uint32_t next_probe_id_ = 0;

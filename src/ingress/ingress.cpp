@@ -121,7 +121,11 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
                       {.on_channel = std::bind_front(&Ingress::accept_feedback, this)}),
       streams_by_partition_(is_primary_.size()),
       retry_task_(context.loop, [this] { retry_opening_sessions(); }),
-      map_subscription_(context.map, [this] { retry_task_.schedule(); }),
+      map_subscription_(context.map,
+                        [this] {
+                          retry_task_.schedule();
+                          discard_timer_.start_after(0s);
+                        }),
       barrier_timer_(context.loop,
                      [this] { barrier_batch_.drain([](IngressRoute& route) { route.send_batched_barrier(); }); }),
       maintenance_timer_(context.loop, [this] { run_maintenance(); }) {
@@ -339,7 +343,12 @@ IngressStream& Ingress::add_stream(std::unique_ptr<IngressStream> stream) {
     destroy_stream(*expired->second);
   }
   std::shared_ptr<TenantUsage>& usage = tenant_usages_[info.tenant];
-  usage = usage == nullptr ? std::make_shared<TenantUsage>() : usage;
+  if (usage == nullptr) {
+    usage = std::make_shared<TenantUsage>(TenantUsage{&tenants_.get_state(info.tenant)});
+  }
+  if (context_.map.get().is_tenant_deleted(info.tenant)) {
+    discard_timer_.start_after(0s);
+  }
   stream->set_tenant_usage(usage);
   stream->start_merge();
   streams_by_id_[log.get_id()] = stream.get();

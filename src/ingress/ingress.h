@@ -17,6 +17,7 @@
 #include "ingress/lane_acceptor.h"
 #include "ingress/log_admission.h"
 #include "ingress/tap_session.h"
+#include "ingress/tenant_table.h"
 #include "ingress/tombstone_table.h"
 #include "routing/node_selector.h"
 #include "storage/log_space.h"
@@ -52,6 +53,8 @@ class Ingress final : public Role, LogHandler {
     return {backlogged_partitions_.begin(), backlogged_partitions_.end()};
   }
   PipelineUsage get_pipeline_usage() const override;
+  std::vector<TenantDemand> take_tenant_demands() override;
+  void apply_tenant_shares(const std::vector<TenantShare>& shares) override;
 
   const ShardContext& get_context() const { return context_; }
   ReplicatedLog& get_log() { return log_; }
@@ -65,6 +68,7 @@ class Ingress final : public Role, LogHandler {
   ReplayBudget& get_replay_budget() { return replay_budget_; }
   WaitList<StreamLog>& get_unwritten_records() { return unwritten_records_; }
   IngressCounters& get_counters() { return counters_; }
+  TenantState& get_tenant_state(const std::string& tenant) { return tenants_.get_state(tenant); }
   /// Limits the tenant's rate of quarantines, so that a broken stage does not discard whole streams at once.
   bool admit_quarantine(TenantUsage& tenant) const;
   /// Limits the streams that one lost hop isolates without evidence, so that they need not wait for child processes.
@@ -170,6 +174,8 @@ class Ingress final : public Role, LogHandler {
   /// Returns the number of writers that still had to wait.
   size_t resume_writers(size_t max_retry_count);
   void run_maintenance();
+  /// Releases all entries of the deleted tenants' streams, and destroys those.
+  void discard_deleted_streams();
   void report_slow_hop(const RouteReset& reset);
   std::vector<NodeSelector::RoutedStream> list_streams(ShardId first_hop);
   /// Nothing if the name's streams have all expired.
@@ -191,6 +197,7 @@ class Ingress final : public Role, LogHandler {
   nlohmann::json abort_stream(const nlohmann::json& arguments);
   nlohmann::json delete_quarantines(const std::string& tenant, const std::string& name);
   nlohmann::json get_status() const;
+  nlohmann::json describe_tenants() const;
   nlohmann::json list_streams(const nlohmann::json& arguments, std::vector<PartitionId>& partitions) const;
   nlohmann::json list_quarantines() const;
   nlohmann::json read_quarantine(const nlohmann::json& arguments);
@@ -209,6 +216,7 @@ class Ingress final : public Role, LogHandler {
   std::vector<bool> is_primary_;
   /// As of each partition's latest maintenance.
   std::set<PartitionId> backlogged_partitions_;
+  TenantTable tenants_{context_};
   Admission::TenantUsages tenant_usages_;
   NodeSelector selector_;
   LinkCache sink_links_{context_, Service::kRoute, [] {}};
@@ -245,6 +253,7 @@ class Ingress final : public Role, LogHandler {
   MapView::Subscription map_subscription_;
   Timer barrier_timer_;
   Timer maintenance_timer_;
+  Timer discard_timer_{context_.loop, [this] { discard_deleted_streams(); }};
 };
 
 }  // namespace eagerpipe

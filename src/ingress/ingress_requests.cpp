@@ -246,6 +246,7 @@ nlohmann::json Ingress::get_status() const {
           {"pipeline_load", selector_.get_pipeline_load()},
           {"pipeline_load_after_failure", selector_.get_bottleneck().survivor_utilization},
           {"overload", kOverloadNames[static_cast<size_t>(get_overload())]},
+          {"tenants", describe_tenants()},
           {"limited_tenants", log_admission_.describe_limited_tenants()},
           {"stalled_stream_count", stalled_count},
           {"stalled_streams", stalled_streams}};
@@ -273,7 +274,8 @@ nlohmann::json Ingress::list_streams(const nlohmann::json& arguments, std::vecto
       const StreamInfo info =
           tombstone.key == key ? StreamInfo{tenant, name, tombstone.info.generation} : tombstone.info;
       if (!info.name.empty() && is_selected(info) && !tombstones_.is_expired(partition, tombstone.finish_time_s) &&
-          !streams_.contains({info.tenant, info.name, info.generation})) {
+          !streams_.contains({info.tenant, info.name, info.generation}) &&
+          !context_.map.get().is_tenant_deleted(info.tenant)) {
         list.push_back(describe_position(info, partition, tombstone.final_position, tombstone.dropped_packet_count));
       }
     });

@@ -30,11 +30,23 @@ IngressStream::~IngressStream() {
     tenant_usage_->backlog_bytes -= charged_backlog_bytes_;
     tenant_usage_->retained_bytes -= charged_retained_bytes_;
     set_sink_full(false);
+    set_slot_held(false);
   }
 }
 
 const ShardContext& IngressStream::get_context() const {
   return ingress_.get_context();
+}
+
+void IngressStream::set_tenant_usage(std::shared_ptr<TenantUsage> usage) {
+  tenant_usage_ = std::move(usage);
+  set_slot_held(!log_.get_record().lanes.is_lane() && !log_.get_appended_position().is_closed);
+}
+
+void IngressStream::set_slot_held(bool is_held) {
+  if (is_held != std::exchange(is_slot_held_, is_held)) {
+    tenant_usage_->state->limiter.add_open_streams(is_held ? 1 : -1);
+  }
 }
 
 void IngressStream::recover() {
@@ -123,6 +135,7 @@ void IngressStream::handle_commit(const EntryView& entry) {
 
 void IngressStream::record_dropped_packets(const ChunkInfo& chunk) {
   if (chunk.dropped_packet_count > 0 && chunk.sequence >= log_.get_record().tap.drop_end_sequence) {
+    tenant_usage_->state->dropped_packet_count += chunk.dropped_packet_count;
     log_.update_record([&chunk](StreamRecord& record) {
       record.tap.dropped_packet_count += chunk.dropped_packet_count;
       record.tap.drop_end_sequence = chunk.sequence + 1;
@@ -369,6 +382,7 @@ void IngressStream::update_tenant_usage() {
   const uint64_t retained_bytes = log_.get_retained_bytes() + arriving_bytes;
   tenant_usage_->backlog_bytes += backlog_bytes - std::exchange(charged_backlog_bytes_, backlog_bytes);
   tenant_usage_->retained_bytes += retained_bytes - std::exchange(charged_retained_bytes_, retained_bytes);
+  set_slot_held(is_slot_held_ && !log_.get_appended_position().is_closed);
 }
 
 void IngressStream::set_sink_full(bool is_full) {

@@ -19,9 +19,12 @@ namespace eagerpipe {
 
 class Ingress;
 class TapSession;
+struct TenantState;
 
 /// The streams of one tenant on a shard share this.
 struct TenantUsage {
+  /// It outlives this object.
+  TenantState* state = nullptr;
   /// The sums of IngressStream::get_backlog_bytes and of StreamLog::get_retained_bytes.
   uint64_t backlog_bytes = 0;
   uint64_t retained_bytes = 0;
@@ -57,7 +60,7 @@ class IngressStream {
   const RouteController& get_routes() const { return routes_; }
   const TenantUsage& get_tenant_usage() const { return *tenant_usage_; }
   TenantUsage& get_tenant_usage() { return *tenant_usage_; }
-  void set_tenant_usage(std::shared_ptr<TenantUsage> usage) { tenant_usage_ = std::move(usage); }
+  void set_tenant_usage(std::shared_ptr<TenantUsage> usage);
 
   /// Null unless the stream is the merge of lanes.
   LaneMerge* get_merge() const { return merge_.get(); }
@@ -165,6 +168,8 @@ class IngressStream {
   /// Closes the stream once it has had no tap for ingress.abandon_timeout_s.
   void check_abandonment();
   void append_last_chunk();
+  /// Whether the stream counts for its tenant's quota of open streams.
+  void set_slot_held(bool is_held);
   void forward_bytes(uint64_t offset, const Slice& bytes);
 
   Ingress& ingress_;
@@ -181,6 +186,7 @@ class IngressStream {
   bool is_recovering_ = false;
   bool is_tap_catching_up_ = false;
   bool is_sink_full_ = false;
+  bool is_slot_held_ = false;
 
   uint64_t result_count_ = 0;
   TimePoint result_time_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingress/admission.h"
+#include "ingress/tenant_table.h"
 
 namespace eagerpipe {
 namespace {
@@ -101,6 +102,9 @@ void StreamGrant::extend(uint64_t offset, uint64_t byte_count) {
   const uint64_t next_offset = stream_.get_log().get_appended_position().byte_count;
   if (next_offset >= revoked_offset_) {
     byte_count = std::min(byte_count, next_offset - revoked_offset_);
+  }
+  if (TenantLimiter& limiter = stream_.get_tenant_usage().state->limiter; limiter.has_rate_limit()) {
+    byte_count = std::min(byte_count, limiter.compute_allowance_bytes(stream_.get_context().loop.get_time()));
   }
   end_offset_ = std::max(end_offset_, std::min(offset + byte_count, get_result_window_end()));
 }

@@ -50,7 +50,6 @@ class StreamGrant final : public WaitListHook<SilentWaitTag>, GrantQueue::Waiter
   /// Returns whether the request is granted, and otherwise arranges its wait.
   bool try_grant();
   void end_request();
-  /// A limit on a tenant's rate would lower this, and make must_queue true.
   uint64_t compute_standing_bytes() const;
   bool must_queue(uint64_t byte_count) const;
   /// Grants the chunks that start less than `byte_count` after `offset`, within the ResultWindow.

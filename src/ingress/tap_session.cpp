@@ -135,6 +135,12 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
   if (!permitted_tenant_.empty() && permitted_tenant_ != request.tenant) {
     return reject(Cause::kAccessDenied, "the credential does not permit writing to another tenant");
   }
+  if (ingress_.get_context().map.get().is_tenant_deleted(request.tenant)) {
+    refuse_deleted_tenant(request.tenant);
+    return Outcome::kDestroyed;
+  }
+  tenant_ = &ingress_.get_tenant_state(request.tenant);
+  quota_claim_.emplace(tenant_->limiter);
   const PartitionId partition = ingress_.get_context().map.get().get_partition(request.tenant, request.name);
   if (!ingress_.is_primary(partition)) {
     return wait_for_partition(partition);
@@ -229,6 +235,17 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
   }
   if (!ingress_.get_log().is_writable(partition)) {
     return wait_until_writable();
+  }
+  // A lane needs no slot, and a new generation takes that of its open predecessor.
+  if (!request.lanes.is_lane() && (previous == nullptr || previous->get_log().get_appended_position().is_closed)) {
+    const TenantLimiter::SlotState slot = quota_claim_->request_slot(ingress_.get_context().loop.get_time());
+    if (slot == TenantLimiter::SlotState::kExhausted) {
+      return reply_busy(0, kTenantQuotaReason);
+    }
+    if (slot == TenantLimiter::SlotState::kPending) {
+      ingress_.retry_when_acquired(*this);
+      return Outcome::kWaiting;
+    }
   }
   const ShardContext& context = ingress_.get_context();
   stream_ =
@@ -394,11 +411,24 @@ TapSession::Outcome TapSession::request_grant(const GrantRequest& request) {
   if (!reason.empty()) {
     return reply_busy(chunk.sequence, reason);
   }
+  if (!check_rate_quota(chunk)) {
+    return Outcome::kHandled;
+  }
   is_grant_requested_ = is_request_unanswered_ = true;
   if (grant_->request(chunk, request.backlog_bytes)) {
     on_granted();
   }
   return Outcome::kHandled;
+}
+
+bool TapSession::check_rate_quota(const ChunkInfo& chunk) {
+  const Duration delay = grant_->covers(chunk)
+                             ? 0s
+                             : quota_claim_->request_chunk(chunk.byte_count, ingress_.get_context().loop.get_time());
+  if (delay > 0s) {
+    send_busy(chunk.sequence, kTenantQuotaReason, delay);
+  }
+  return delay == 0s;
 }
 
 void TapSession::on_granted() {
@@ -430,6 +460,9 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   if (!reason.empty()) {
     return reply_busy(chunk.sequence, reason);
   }
+  if (!check_rate_quota(chunk)) {
+    return Outcome::kHandled;
+  }
   // A header without a grant is a request too.
   if (!grant_->covers(chunk) && !grant_->request(chunk, chunk.byte_count)) {
     return send_busy(chunk.sequence, kOverloadReason, ingress_.get_admission().draw_retry_delay());
@@ -452,6 +485,7 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   const bool is_catching_up = has_stalled_ && has_tap_backlog && ingress_.get_routing_settings().is_recovery_paced;
   has_stalled_ = has_stalled_ && (has_tap_backlog || stream_->is_recovering());
   stream_->set_tap_catching_up(is_catching_up);
+  quota_claim_->charge_chunk(chunk.byte_count, ingress_.get_context().loop.get_time());
   const bool is_excess = (grant_->renew(chunk) && ingress_.get_routing_settings().is_recovery_paced) || is_catching_up;
   if (!stream_->begin_chunk(header, payload)) {
     return reply_busy(chunk.sequence, kLogFullReason);
@@ -459,6 +493,7 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   is_discarding_ = false;
   set_share({stream_->compute_weight(stream_->get_rate().get_established_rate(), chunk.byte_count), is_excess});
   ++ingress_.get_counters().chunk_count;
+  tenant_->received_bytes += chunk.byte_count;
   ingress_.get_counters().received_bytes += payload.size();
   if (payload.size() < chunk.byte_count) {
     transfer_meter_.begin_chunk(wait_start_time_.value_or(ingress_.get_context().loop.get_time()));
@@ -583,6 +618,8 @@ TapSession::Outcome TapSession::send_busy(uint64_t sequence, std::string_view re
   channel_->reply(Busy{sequence, static_cast<uint32_t>(retry_delay / 1ms), std::string(reason)});
   is_request_unanswered_ = false;
   ++ingress_.get_counters().busy_reply_count;
+  ++tenant_->busy_reply_count;
+  tenant_->quota_reply_count += reason == kTenantQuotaReason ? 1 : 0;
   is_discarding_ = true;
   busy_time_ = ingress_.get_context().loop.get_time();
   return Outcome::kHandled;
@@ -644,6 +681,10 @@ TapSession::Outcome TapSession::reject(Cause cause, const std::string& message) 
 void TapSession::refuse(Cause cause, const std::string& message) {
   channel_->reply(StreamRefused{cause, message});
   close();
+}
+
+void TapSession::refuse_deleted_tenant(const std::string& tenant) {
+  refuse(Cause::kAccessDenied, fmt::format("tenant {} is deleted", tenant));
 }
 
 void TapSession::redirect(PartitionId partition) {

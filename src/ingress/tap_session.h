@@ -7,6 +7,7 @@
 #include "base/containers.h"
 #include "base/fair_scheduler.h"
 #include "ingress/stream_grant.h"
+#include "ingress/tenant_table.h"
 #include "ingress/transfer_meter.h"
 #include "protocol/tap_messages.h"
 #include "transport/link.h"
@@ -34,6 +35,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   // These destroy this session.
   /// The tap does not retry.
   void refuse(StreamRefused::Cause cause, const std::string& message);
+  void refuse_deleted_tenant(const std::string& tenant);
   /// The tap opens the stream again.
   void close();
   /// Closes the session, because this shard does not lead `partition`.
@@ -61,6 +63,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   /// Returns nothing if `chunk` is valid, and is the stream's next.
   std::optional<Outcome> check_chunk(const ChunkInfo& chunk);
   Outcome request_grant(const GrantRequest& request);
+  /// Returns false, after a busy reply, if the tenant's rate does not allow the next chunk yet.
+  bool check_rate_quota(const ChunkInfo& chunk);
   /// `payload` is all of the chunk's bytes, or empty if they follow.
   Outcome begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload = {});
   /// Takes the header of a merged stream's round.
@@ -92,6 +96,9 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   /// Empty for any.
   std::string permitted_tenant_;
   IngressStream* stream_ = nullptr;
+  /// These two are of the tenant of the latest permitted OpenStream.
+  TenantState* tenant_ = nullptr;
+  std::optional<TenantLimiter::Claim> quota_claim_;
   /// It is set once the stream is open, unless its chunks come from lanes.
   std::optional<StreamGrant> grant_;
   /// The tap has sent GrantRequest for the next chunk, and has had no Grant for it.

@@ -88,10 +88,12 @@ class NodeAgent::ControllerLink : public LinkHandler {
       has_announced_stop_ = true;
     } else if (type == StartProbe::kType) {
       start_probe(decode<StartProbe>(body));
-    } else if (type != kMapUpdateType && type != ValidateStage::kType) {
+    } else if (type != kMapUpdateType && type != ValidateStage::kType && type != TenantShares::kType) {
       LinkHandler::on_message(type, body);
     } else if (const auto whole_body = assembler_.add_fragment(body); whole_body && type == ValidateStage::kType) {
       validate_stage(decode<ValidateStage>(*whole_body));
+    } else if (whole_body && type == TenantShares::kType) {
+      agent_.send_shares_to_shards(decode<TenantShares>(*whole_body));
     } else if (whole_body) {
       agent_.last_leader_time_ = agent_.loop_.get_time();
       // If this link was slow, a peer has sent that version already, and a delta's base is gone.
@@ -171,6 +173,7 @@ NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeCo
     node_.disk_loss_time_s = loop.get_wall_time_s();
   }
   heartbeat_.reports.resize(config.has_log() ? shards_.size() : 0);
+  heartbeat_.tenant_reports.resize(heartbeat_.reports.size());
   heartbeat_.pipeline_usages.resize(config.role == kIngressRole ? shards_.size() : 0);
   send_map_to_shards();
   collect_reports();
@@ -259,6 +262,13 @@ void NodeAgent::send_map_to_shards() {
   stage_monitor_.set_map(get_map());
 }
 
+void NodeAgent::send_shares_to_shards(TenantShares shares) {
+  for (size_t index = 0; index < std::min(shares.shards.size(), shards_.size()); ++index) {
+    shards_[index]->get_loop().post(
+        [shard = shards_[index], shares = std::move(shares.shards[index])] { shard->apply_tenant_shares(shares); });
+  }
+}
+
 void NodeAgent::validate_stage(const PipelineSpec& pipeline, size_t stage_index,
                                const std::function<void(std::string)>& handle_result) {
   const auto handle_error = [handle_result](const std::string& error) {
@@ -288,6 +298,7 @@ void NodeAgent::collect_reports() {
       Shard& shard = *shards_[index];
       ShardReport report{shard.get_report(), shard.get_pipeline_usage(), shard.has_log_entries(),
                          shard.list_unreachable_nodes(), shard.list_slow_nodes()};
+      report.tenants = shard.take_tenant_report();
       if (const Controller* controller = shard.get_controller()) {
         report.received_heartbeats = controller->list_recent_heartbeats();
       }
@@ -303,6 +314,7 @@ void NodeAgent::add_report(size_t shard_index, ShardReport report) {
   if (config_.has_log()) {
     report.log.disk_error = report.log.disk_error.empty() ? get_disk_error() : report.log.disk_error;
     heartbeat_.reports[shard_index] = std::move(report.log);
+    heartbeat_.tenant_reports[shard_index] = std::move(report.tenants);
   } else if (heartbeat_.stage_error.empty() && !report.log.role_error.empty()) {
     heartbeat_.stage_error = std::move(report.log.role_error);
   }

@@ -46,6 +46,7 @@ class NodeAgent {
     std::multiset<NodeId> unreachable_nodes;
     std::multiset<NodeId> slow_nodes;
     std::optional<std::vector<HeartbeatId>> received_heartbeats;
+    TenantReport tenants;
   };
 
   MapIdentity get_map_identity() const;
@@ -56,6 +57,7 @@ class NodeAgent {
   void request_restart(bool is_map_discarded, std::string_view cause);
   void follow_peers_without_leader();
   void send_map_to_shards();
+  void send_shares_to_shards(TenantShares shares);
   /// The leader's next step after a failure waits for this heartbeat.
   void report_on_new_map();
   /// A heartbeat needs an answer from every shard, so a node with a hung shard is declared down.

@@ -3,6 +3,7 @@
 #include "ingress/archived_chunk.h"
 #include "node/log_owner.h"
 #include "node/open_streams.h"
+#include "node/tenant_eraser.h"
 
 namespace eagerpipe {
 namespace {
@@ -58,6 +59,8 @@ Shard::Shard(ShardEnvironment environment, const NodeConfig& config, uint16_t in
   }
 }
 
+Shard::~Shard() = default;
+
 void Shard::set_map(std::shared_ptr<const ClusterMap> map) {
   const bool has_revocations =
       map->revoked_credential_ids != map_.get().revoked_credential_ids || map->tenants != map_.get().tenants;
@@ -110,6 +113,9 @@ void Shard::start_role(NodeId node) {
     role_ = create_worker_role(context, config_.worker, config_.routing, environment_.create_stage,
                                environment_.supervision);
   }
+  if (log_ != nullptr) {
+    eraser_ = std::make_unique<TenantEraser>(context, config_.role == kIngressRole, log_->get_store(), archive_.get());
+  }
 }
 
 LogReport Shard::get_report() const {
@@ -126,6 +132,16 @@ LogReport Shard::get_report() const {
 
 PipelineUsage Shard::get_pipeline_usage() const {
   return role_ == nullptr || map_.get().pipelines.size() == 1 ? PipelineUsage{} : role_->get_pipeline_usage();
+}
+
+TenantReport Shard::take_tenant_report() {
+  return eraser_ == nullptr ? TenantReport{} : TenantReport{role_->take_tenant_demands(), eraser_->get_progress()};
+}
+
+void Shard::apply_tenant_shares(const std::vector<TenantShare>& shares) {
+  if (role_ != nullptr) {
+    role_->apply_tenant_shares(shares);
+  }
 }
 
 std::string Shard::validate_stage(const StageSpec& spec) const {

@@ -9,6 +9,8 @@
 
 namespace eagerpipe {
 
+class TenantEraser;
+
 /// What a shard runs on, real or simulated. It all outlives the shard.
 struct ShardEnvironment {
   EventLoop& loop;
@@ -29,6 +31,7 @@ class Shard {
  public:
   /// Scans the log and listens. `config` outlives the shard. Throws Error.
   Shard(ShardEnvironment environment, const NodeConfig& config, uint16_t index, uint64_t incarnation);
+  ~Shard();
 
   EventLoop& get_loop() const { return environment_.loop; }
   const MapView& get_map() const { return map_; }
@@ -61,6 +64,9 @@ class Shard {
   const OpenStreams& get_open_streams() const { return open_streams_; }
   /// Empty unless there is a version to prune.
   PipelineUsage get_pipeline_usage() const;
+  /// Call it once per heartbeat.
+  TenantReport take_tenant_report();
+  void apply_tenant_shares(const std::vector<TenantShare>& shares);
   /// Creates and destroys a stage on this shard. Returns the cause of a failure, or an empty string.
   std::string validate_stage(const StageSpec& spec) const;
   /// Does nothing without a running log.
@@ -92,6 +98,7 @@ class Shard {
   std::optional<ArchiveServer> archive_server_;
   OpenStreams open_streams_;
   std::unique_ptr<Role> role_;
+  std::unique_ptr<TenantEraser> eraser_;
 };
 
 }  // namespace eagerpipe

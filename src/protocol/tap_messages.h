@@ -20,6 +20,9 @@ inline constexpr uint64_t kGenerationCountPerHistory = 1'000'000;
 /// As the end of a grant, which is the offset below which a tap may start chunks.
 inline constexpr uint64_t kUnlimitedGrant = UINT64_MAX;
 
+/// The Busy::reason for a tenant at its rate or stream quota.
+inline constexpr const char* kTenantQuotaReason = "tenant_quota";
+
 /// How a tap computes ChunkHeader::stream_checksum.
 enum class StreamChecksumKind : uint8_t {
   /// The default on the wire. Ingress treats it as kOpaque.

@@ -91,6 +91,8 @@ class MappedLogShard final : public LogShard {
 
   bool had_unidentified_entries() const override { return had_unidentified_entries_; }
 
+  LogStore& get_store() override { return store_; }
+
   void visit_recovered_entries(const std::function<void(const EntryView&, bool)>& visitor) const override {
     for (size_t partition = 0; partition < store_.get_partition_count(); ++partition) {
       const PartitionCopy::EntryScan entries = store_.get_partition(partition).get_entries();

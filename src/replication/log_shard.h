@@ -16,6 +16,8 @@
 
 namespace eagerpipe {
 
+class LogStore;
+
 struct LogSettings {
   /// A shard gets at least this, whatever `limit_bytes` and the shard count are.
   static constexpr uint64_t kMinShardLimitBytes = 8U << 20;
@@ -58,6 +60,8 @@ class LogShard : public ReplicatedLog {
   virtual void start_probe(ProbeRequest request, ProbeHandler handler) = 0;
   /// Space, counters and partition counts. Needs `start`.
   virtual nlohmann::json get_status() const = 0;
+  /// For erasure, which concerns all copies alike.
+  virtual LogStore& get_store() = 0;
 };
 
 /// Scans `disk`, which blocks for about a second per GiB of log, so call it before the node joins the cluster. `pool`

@@ -7,6 +7,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "protocol/tenant_messages.h"
 #include "routing/map_publisher.h"
 #include "routing/map_view.h"
 #include "routing/overload.h"
@@ -60,6 +61,9 @@ class Role {
   virtual PipelineUsage get_pipeline_usage() const { return {}; }
   /// As LogReport::backlogged_partitions.
   virtual std::vector<PartitionId> list_backlogged_partitions() const { return {}; }
+  /// Ingress exchanges these with the leader in each heartbeat.
+  virtual std::vector<TenantDemand> take_tenant_demands() { return {}; }
+  virtual void apply_tenant_shares(const std::vector<TenantShare>& /*shares*/) {}
 };
 
 }  // namespace eagerpipe

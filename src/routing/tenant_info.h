@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 namespace eagerpipe {
 
@@ -37,6 +39,10 @@ struct TenantInfo {
     archive(name, quota, deletion_version);
   }
 };
+
+inline uint64_t find_last_deletion_version(const std::vector<TenantInfo>& tenants) {
+  return tenants.empty() ? 0 : std::ranges::max(tenants, {}, &TenantInfo::deletion_version).deletion_version;
+}
 
 /// The two phases of erasure. Each value is a map version, and covers the deletions up to it.
 struct ErasureProgress {

@@ -264,6 +264,8 @@ class FileDisk final : public Disk {
     }
   }
 
+  bool has_pending_removals() const override { return !active_removals_.empty() || has_removal_failed_; }
+
   void close_file(FileId file) override {
     if (direct_file_.file == file) {
       direct_file_ = {std::nullopt, FileDescriptor()};
@@ -442,6 +444,7 @@ class FileDisk final : public Disk {
       descriptor = FileDescriptor();
       if (const std::error_code error = remove_and_sync(file)) {
         spdlog::warn("cannot remove {}: {}", get_path(file).string(), error.message());
+        has_removal_failed_ = true;
       }
     }
   }
@@ -573,6 +576,7 @@ class FileDisk final : public Disk {
   std::vector<FileDescriptor> closed_descriptors_;
   DiskFaults faults_;
   std::atomic<uint64_t> read_progress_ = 0;
+  std::atomic<bool> has_removal_failed_ = false;
   /// These four belong to their worker while its job runs.
   Write write_;
   DirectFile direct_file_;

@@ -80,6 +80,8 @@ class Disk {
 
   /// Removes `file`, which is never used again, without blocking. After a failure or a crash it may remain.
   virtual void start_removal(FileId file) { remove_file(file); }
+  /// Whether a file of start_removal may still exist.
+  virtual bool has_pending_removals() const { return false; }
   /// Lets the caller rename `file`. No write is outstanding, and a later one opens the file that has the name then.
   virtual void close_file(FileId /*file*/) {}
   /// Writes `buffers`, creating the file if need be, and makes them durable. One write is outstanding at most. It fails

@@ -81,6 +81,7 @@ void ResultPartition::load_result(const EntryView& entry) {
     stream->first_index = entry.index;
   }
   if (stream == nullptr || entry.index < stream->first_index) {
+    reappeared_keys_.insert(entry.key);
     return;
   }
   if (!stream->expected && gaps_.find_trim(stream->info.tenant) == nullptr) {
@@ -357,9 +358,13 @@ size_t ResultPartition::release_results(Duration retention, EntryIndex max_index
   added_bytes_ = 0;
   size_t count = 0;
   for (auto& [tenant, results] : results_) {
-    count += trim_results(tenant, results, std::min(max_index, results.find_expired_index(retention, log_.get_time())),
-                          max_count - count);
+    if (results.account->is_deleted) {
+      results.set_read_index(log_.committed_index, log_.get_time());
+    }
+    const EntryIndex expired_index = std::min(max_index, results.find_expired_index(retention, log_.get_time()));
+    count += trim_results(tenant, results, results.account->is_deleted ? UINT64_MAX : expired_index, max_count - count);
   }
+  release_reappeared_results();
   std::erase_if(results_, [this](const auto& entry) {
     EAGERPIPE_CHECK(!entry.second.records.empty() || entry.second.unread_bytes == 0);
     return entry.second.records.empty() && !streams_.has_streams_of(entry.first);
@@ -368,12 +373,27 @@ size_t ResultPartition::release_results(Duration retention, EntryIndex max_index
   return count;
 }
 
+void ResultPartition::release_reappeared_results() {
+  if (reappeared_keys_.empty()) {
+    return;
+  }
+  for (const TenantInfo& tenant : log_.context.map.get().tenants) {
+    const uint64_t key = get_tenant_key(tenant.name, Kind::kResult);
+    const auto results = results_.find(tenant.name);
+    if (tenant.is_deleted() && reappeared_keys_.contains(key) &&
+        (results == results_.end() || results->second.records.empty()) &&
+        gaps_.append_trim({tenant.name, log_.committed_index})) {
+      reappeared_keys_.erase(key);
+    }
+  }
+}
+
 bool ResultPartition::awaits_comparison(const SinkStream& stream) const {
   // Results that were unread at an upgrade can fill the log. A stream without a route must not keep it full while other
   // streams have routes.
   constexpr Duration kFullLogTimeout = 1min;
   const std::optional<TimePoint> first_route_time = streams_.get_first_route_time();
-  return stream.analysis_revision != kAnalysisRevision && !stream.is_ended &&
+  return stream.analysis_revision != kAnalysisRevision && !stream.is_ended && !stream.tenant->is_deleted &&
          (scale_retention(1h, log_.log.get_usage(log_.id)) > 0s ||
           (!stream.is_compared &&
            (stream.route != nullptr || !first_route_time || log_.get_time() - *first_route_time < kFullLogTimeout)));

@@ -105,6 +105,8 @@ class ResultPartition : public WaitListHook<> {
   /// Whether the stream's results are kept beyond their retention, for the comparison with a replay.
   bool awaits_comparison(const SinkStream& stream) const;
   size_t trim_results(const std::string& tenant, TenantResults& results, EntryIndex max_index, size_t max_count);
+  /// Releases those of deleted tenants, which get no further trim that would.
+  void release_reappeared_results();
 
   PartitionLog log_;
   /// In index order.
@@ -124,6 +126,8 @@ class ResultPartition : public WaitListHook<> {
   std::set<EntryIndex> start_indexes_{0};
   /// By the index of a result that follows lost ones, the first lost sequence.
   std::map<EntryIndex, uint64_t> first_lost_sequences_;
+  /// The keys of released results that have reappeared without their streams.
+  std::set<uint64_t> reappeared_keys_;
 };
 
 }  // namespace eagerpipe

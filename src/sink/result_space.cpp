@@ -78,6 +78,16 @@ TenantAccount& TenantAccounts::get_account(const std::string& tenant) {
   return position->second;
 }
 
+bool TenantAccounts::mark_deleted_tenants(const std::vector<TenantInfo>& tenants) {
+  const uint64_t previous_version = std::exchange(deletion_version_, find_last_deletion_version(tenants));
+  for (const TenantInfo& tenant : tenants) {
+    if (tenant.deletion_version > previous_version) {
+      get_account(tenant.name).is_deleted = true;
+    }
+  }
+  return deletion_version_ > previous_version;
+}
+
 bool TenantAccounts::set_consumers(const std::vector<ConsumerInfo>& consumers) {
   if (consumers == consumers_) {
     return false;

@@ -36,6 +36,8 @@ struct TenantAccount {
   /// When `unread_bytes` last decreased.
   std::optional<TimePoint> commit_time;
   bool are_consumers_connected = false;
+  /// Its results are released unread, and no reader gets them or learns of that.
+  bool is_deleted = false;
 
   void replace_unread_bytes(uint64_t old_bytes, uint64_t new_bytes, TimePoint now);
   /// Whether the tenant has consumers, and the slowest has recently committed results or has none to commit.
@@ -49,6 +51,8 @@ class TenantAccounts {
   const std::map<std::string, TenantAccount>& get_accounts() const { return accounts_; }
   /// Returns whether the consumers have changed.
   bool set_consumers(const std::vector<ConsumerInfo>& consumers);
+  /// Returns whether another tenant is deleted.
+  bool mark_deleted_tenants(const std::vector<TenantInfo>& tenants);
   bool has_consumer(uint64_t consumer_id) const { return consumer_tenants_.contains(consumer_id); }
   void set_connected(uint64_t consumer_id, bool is_connected);
 
@@ -61,6 +65,7 @@ class TenantAccounts {
   absl::flat_hash_map<uint64_t, std::string> consumer_tenants_;
   absl::flat_hash_map<std::string, std::vector<uint64_t>> consumer_ids_by_tenant_;
   std::set<uint64_t> connected_consumer_ids_;
+  uint64_t deletion_version_ = 0;
   std::map<std::string, TenantAccount> accounts_;
 };
 

@@ -84,7 +84,19 @@ void Sink::apply_map() {
       partitions_[id]->update_accounts();
     }
   }
+  if (accounts_.mark_deleted_tenants(context_.map.get().tenants)) {
+    discard_deleted_tenants();
+  }
   retry_task_.schedule();
+}
+
+void Sink::discard_deleted_tenants() {
+  absl::erase_if(routes_, [](const auto& route) { return route.second->is_tenant_deleted(); });
+  for (const auto& partition : partitions_) {
+    if (partition != nullptr) {
+      release_later(*partition);
+    }
+  }
 }
 
 bool Sink::has_repairing_holder(PartitionId id) {
@@ -275,7 +287,8 @@ void Sink::query_finished_streams(ResultPartition& partition) {
 void Sink::end_lost_streams(ResultPartition& partition, const FinishedStreams& finished) {
   for (const uint64_t stream_id : finished.stream_ids) {
     SinkStream* const stream = partition.get_streams().find_stream(stream_id);
-    if (stream == nullptr || stream->is_ended || stream->route != nullptr || stream->epoch >= finished.epoch) {
+    if (stream == nullptr || stream->is_ended || stream->route != nullptr || stream->epoch >= finished.epoch ||
+        stream->tenant->is_deleted) {
       continue;
     }
     // The released entry of a stream that has ended can reappear after a restart. The fence has passed its epoch.
@@ -399,7 +412,7 @@ nlohmann::json Sink::describe_status() const {
   }
   nlohmann::json tenants = nlohmann::json::array();
   for (const auto& [tenant, account] : accounts_.get_accounts()) {
-    if (account.unread_bytes > 0) {
+    if (account.unread_bytes > 0 && !account.is_deleted) {
       tenants.push_back({{"name", tenant},
                          {"unread_log_bytes", account.unread_bytes},
                          {"is_being_read", account.is_being_read(context_.loop.get_time())},

@@ -60,6 +60,7 @@ class Sink final : public Role, LogHandler {
   void on_leadership_proved(PartitionId id, TimePoint request_time) override;
 
   void apply_map();
+  void discard_deleted_tenants();
   void run_maintenance();
   /// A shard that reaches neither a leader nor a partition's follower may have been replaced. A client that waits for
   /// new results must then look for a newer map.

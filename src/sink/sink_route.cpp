@@ -189,6 +189,10 @@ bool SinkRoute::claim_stream() {
     redirect();
     return false;
   }
+  if (context.map.get().is_tenant_deleted(open_->stream.tenant)) {
+    reset_route("the tenant is deleted");
+    return false;
+  }
   const SinkStream* known_stream = partition_->get_streams().find_stream(open_->stream_id);
   if (open_->epoch <=
       std::max(partition_->get_streams().get_fence(), known_stream ? known_stream->epoch : StreamEpoch{})) {

@@ -24,6 +24,7 @@ class SinkRoute final : public WaitListHook<>, public WaitListHook<ResultPartiti
 
   uint64_t get_id() const { return id_; }
   PartitionId get_partition() const { return partition_id_; }
+  bool is_tenant_deleted() const { return stream_ != nullptr && stream_->tenant->is_deleted; }
 
   /// Does all that is possible now, and returns whether it has consumed input. May destroy this route, and does so if
   /// the input is malformed.

@@ -243,7 +243,8 @@ void Subscription::handle_new_result(PartitionId partition, const ResultRecord& 
   }
   // New results leave half of the credit to the partitions that have a backlog.
   if (cached_payload.size() != result.byte_count || result.follows_lost_results || !request_.stream_name.empty() ||
-      result.is_piece() || !caught_up_partitions_.empty() || !unavailable_partitions_.empty() ||
+      result.stream->tenant->is_deleted || result.is_piece() || !caught_up_partitions_.empty() ||
+      !unavailable_partitions_.empty() ||
       get_transfer_room_bytes() <= result.byte_count + (ready_partitions_.empty() ? 0 : get_transfer_charge())) {
     queue_reader(partition, reader->second);
     return;
@@ -434,8 +435,10 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultParti
     return nullptr;
   }
   const bool is_result = index == result_index;
-  const bool is_selected =
-      !is_result || request_.stream_name.empty() || request_.stream_name == result->stream->info.name;
+  const bool is_selected = is_result
+                               ? !result->stream->tenant->is_deleted &&
+                                     (request_.stream_name.empty() || request_.stream_name == result->stream->info.name)
+                               : !sink_.get_context().map.get().is_tenant_deleted(missing->stream.tenant);
   ready_partitions_.push_back(id);
   reader.position = index;
   if (!is_selected) {

@@ -33,6 +33,7 @@ class LogStore {
   /// `handler` runs when the durable position has advanced, which is also when is_writable may have become true.
   void set_progress_handler(std::function<void()> handler) { progress_handler_ = std::move(handler); }
   void set_identity(const LogIdentity& identity) { segments_.set_identity(identity); }
+  void set_erased_version(uint64_t version) { segments_.set_erased_version(version); }
   /// Makes the partitions below `count` known. It invalidates references to partitions.
   void ensure_partition_count(size_t count);
   size_t get_partition_count() const { return partitions_.size(); }
@@ -84,6 +85,7 @@ class LogStore {
 
  private:
   friend class Compactor;
+  friend class LogEraser;
   friend class PayloadWriter;
   friend class Scrubber;
 

@@ -157,6 +157,7 @@ class LogScanner {
     const auto& [last_sequence, last] = *segments_.rbegin();
     log_.layout.label.previous_salt = last.header.salt;
     log_.layout.label.limit_bytes = last.label.limit_bytes;
+    log_.layout.label.erased_version = last.label.erased_version;
     const auto [last_bytes, failure] = load_segment(last.file, kMaxFileBytes);
     size_t last_batch_offset = 0;
     for (size_t offset = 0; offset < last_bytes.size();

@@ -62,6 +62,17 @@ class SegmentLog {
   /// The segments that are opened from now on name `identity`.
   void set_identity(const LogIdentity& identity);
   const LogIdentity& get_identity() const { return label_.identity; }
+  /// Whether the directory had no file at the start.
+  bool is_new() const { return is_new_; }
+  /// See SegmentLabel.
+  void set_erased_version(uint64_t version);
+  uint64_t get_erased_version() const { return label_.erased_version; }
+  /// Without reuse, free files are removed, so that no new segment has stale bytes.
+  void set_file_reuse(bool is_enabled);
+  /// Whether the file of a released segment is yet to be archived, freed or removed.
+  bool is_releasing_files() const {
+    return !released_segments_.empty() || archived_file_count_ > 0 || disk_.has_pending_removals();
+  }
 
   /// The body is the concatenation of `parts`. `entry` is that of an entry record. Returns the record's position.
   LogPosition append_record(LogRecordType type, std::initializer_list<ByteView> parts, const EntryFields& entry = {});
@@ -131,6 +142,7 @@ class SegmentLog {
   };
 
   void archive_segment(const SegmentIdentity& segment);
+  void free_file(FileId file);
   /// Makes the last batch take `size` more bytes, by starting a batch or a segment if need be.
   void prepare_batch(size_t size);
   /// Pads the open batch, if there is one, to whole blocks.
@@ -169,6 +181,7 @@ class SegmentLog {
   const std::function<void()> on_progress_;
   const std::function<bool()> has_index_space_;
   SegmentArchive* const archive_;
+  const bool is_new_;
 
   uint64_t head_sequence_;
   std::deque<Segment> segments_;
@@ -178,6 +191,7 @@ class SegmentLog {
   size_t archived_file_count_ = 0;
   /// Reused last in, first out, so a log that is nearly empty keeps to a few files.
   std::vector<FileId> free_files_;
+  bool reuses_files_ = true;
   FileId next_file_;
   /// For the next segment.
   SegmentLabel label_;

@@ -258,6 +258,13 @@ void InputSender::on_accepted(uint64_t next_sequence) {
   queue.is_empty() && queue.get_position().is_closed ? end() : request_turn();
 }
 
+void InputSender::on_busy(const Busy& busy) {
+  ++scheduler_.counters.busy_reply_count;
+  if (busy.reason == kTenantQuotaReason && !std::exchange(scheduler_.counters.has_reached_quota, true)) {
+    Reporter::print_notice("ingress is busy: tenant_quota; the tenant's rate or stream quota delays this input");
+  }
+}
+
 void InputSender::on_refused(const StreamRefused& refusal) {
   const bool can_continue =
       refusal.cause == StreamRefused::Cause::kSuperseded || refusal.cause == StreamRefused::Cause::kDataLost;

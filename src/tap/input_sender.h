@@ -33,7 +33,7 @@ class InputSender final : private TapStreamHandler, private ReadScheduler::Reade
   uint64_t get_ready_offset() const override { return writer_->get_queue().get_position().byte_count; }
   size_t read_chunk(MutableByteView destination) override;
   void on_accepted(uint64_t next_sequence) override;
-  void on_busy(const Busy& /*busy*/) override { ++scheduler_.counters.busy_reply_count; }
+  void on_busy(const Busy& busy) override;
   void on_refused(const StreamRefused& refusal) override;
 
   /// These return the number of bytes that they read.

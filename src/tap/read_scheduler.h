@@ -24,6 +24,7 @@ class ReadScheduler {
     /// Changes with any progress.
     uint64_t activity_count = 0;
     uint64_t busy_reply_count = 0;
+    bool has_reached_quota = false;
     uint64_t accepted_bytes = 0;
   };
 

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "sim/runtime/simulated_archive.h"
+#include "storage/log_eraser.h"
 #include "tests/storage/log_store_fixture.h"
 
 namespace eagerpipe {
@@ -11,9 +12,12 @@ namespace {
 constexpr size_t kChunkBytes = 100'000;
 const StreamKey kStream{"acme", "hq"};
 
-/// An entry is the chunk whose sequence is its index.
+const StreamKey kOtherStream{"bolt", "hq"};
+
+/// An entry is the chunk whose sequence is its index. It is of kOtherStream if it has a key.
 std::optional<StreamChunk> parse_test_entry(const Entry& entry) {
-  return StreamChunk{kStream, {{.identity = {entry.fields.index}, .byte_count = entry.fields.payload_bytes}}};
+  return StreamChunk{entry.fields.key == 0 ? kStream : kOtherStream,
+                     {{.identity = {entry.fields.index}, .byte_count = entry.fields.payload_bytes}}};
 }
 
 class ShardArchiveTest : public LogStoreTest {
@@ -240,6 +244,111 @@ TEST_F(ShardArchiveTest, RetentionHidesAndDeletesOldChunks) {
   EXPECT_EQ(read_sequences(), make_range(101, 150));
   simulation_.run_for(60s);
   EXPECT_LT(sum_archive_bytes(), 1000);
+}
+
+/// The entries with even indexes are of kOtherStream.
+class ArchiveErasureTest : public ShardArchiveTest {
+ protected:
+  void write_mixed_chunks(size_t pair_count) {
+    for (; pair_count > 0; --pair_count) {
+      write_entry(kChunkBytes, {.key = 0, .releases = {{0, get_header().last_index + 1}}});
+      write_entry(kChunkBytes, {.key = 1, .releases = {{1, get_header().last_index + 2}}});
+      ASSERT_TRUE(wait_until_durable());
+      commit_all();
+    }
+  }
+
+  /// The entries of kOtherStream, up to `last_index`, of which any file has a part.
+  size_t count_stored_other_chunks(EntryIndex last_index) const {
+    size_t count = 0;
+    for (EntryIndex index = 2; index <= last_index; index += 2) {
+      const Bytes marker = generate_payload(index, 1000, 24);
+      const auto has_marker = [&](const Bytes& file) {
+        return memmem(file.data(), file.size(), marker.data(), marker.size()) != nullptr;
+      };
+      const bool is_stored =
+          std::ranges::any_of(std::views::values(image_.files), has_marker) ||
+          std::ranges::any_of(std::views::values(image_.archive_files), has_marker, &DiskImage::ArchiveFile::bytes);
+      count += is_stored ? 1 : 0;
+    }
+    return count;
+  }
+
+  static std::set<uint64_t> make_odd_range(uint64_t last) {
+    std::set<uint64_t> sequences = make_range(1, last);
+    std::erase_if(sequences, [](uint64_t sequence) { return sequence % 2 == 0; });
+    return sequences;
+  }
+
+  /// The steps of TenantEraser. Returns false if `is_interrupted` holds first.
+  bool erase_other_tenant(const std::function<bool()>& is_interrupted) {
+    archive_->set_tenants({{.name = kOtherStream.tenant, .deletion_version = 1}});
+    archive_->suspend_recycling();
+    const LogEraser log_eraser(loop_, *store_);
+    EXPECT_TRUE(simulation_.run_until([&] { return log_eraser.is_done() || is_interrupted(); }));
+    bool is_done = false;
+    archive_->erase_deleted_tenants([&] { is_done = true; });
+    EXPECT_TRUE(simulation_.run_until([&] { return is_done || is_interrupted(); }));
+    return !is_interrupted();
+  }
+};
+
+TEST_F(ArchiveErasureTest, PowerLossAtAnyChangeOfADeletionLosesNoOtherChunk) {
+  settings_.limit_bytes = 16U << 20;
+  restart_shard();
+  write_mixed_chunks(20);
+  ASSERT_EQ(count_stored_other_chunks(40), 20);
+  stop();
+  const DiskImage initial_image = image_;
+  for (int change_count = 0, is_complete = 0; is_complete == 0; ++change_count) {
+    SCOPED_TRACE(change_count);
+    image_ = initial_image;
+    restart_shard();
+    commit_all();
+    std::optional<DiskImage> crashed_image;
+    image_.before_archive_change = [&, remaining_count = change_count]() mutable {
+      if (remaining_count-- == 0) {
+        crashed_image = image_;
+      }
+    };
+    is_complete = erase_other_tenant([&] { return crashed_image.has_value(); }) ? 1 : 0;
+    stop();
+    image_ = crashed_image.value_or(image_);
+    image_.before_archive_change = nullptr;
+    image_.lose_power(change_count);
+    restart_shard();
+    commit_all();
+    ASSERT_TRUE(is_complete != 0 || erase_other_tenant([] { return false; }));
+
+    ASSERT_EQ(count_stored_other_chunks(40), 0);
+    ASSERT_EQ(read_sequences(), make_odd_range(40));
+    ASSERT_TRUE(has_payload(39, 39, kChunkBytes));
+    for (const auto& [name, file] : image_.archive_files) {
+      ASSERT_EQ(to_text(file.bytes).find(kOtherStream.tenant), std::string_view::npos) << name;
+    }
+    stop();
+  }
+}
+
+TEST_F(ArchiveErasureTest, ChunksBeyondATenantsRetentionAreHiddenAndThenErased) {
+  archive_->set_tenants({{kOtherStream.tenant, {.packet_retention_s = 1000}}});
+  write_mixed_chunks(30);
+  simulation_.run_for(900s);
+  write_mixed_chunks(30);
+  EXPECT_EQ(count_stored_other_chunks(60), 30);
+  simulation_.run_for(120s);
+  EXPECT_EQ(count_stored_other_chunks(60), 0);
+  EXPECT_EQ(count_stored_other_chunks(120), 30);
+
+  restart_shard();
+  EXPECT_EQ(read_sequences(), make_odd_range(120));
+  const auto listings = run_query([](const ArchiveStore& store) { return store.list_streams({kOtherStream.tenant}); });
+  EXPECT_EQ(listings.at(0).expired.end_sequence, 61);
+  archive_->set_tenants({{kOtherStream.tenant, {.packet_retention_s = 60}}});
+  const auto chunks = run_query([this](const ArchiveStore& store) {
+    return store.list_chunks({kOtherStream, 120, 121}, loop_.get_wall_time_s());
+  });
+  EXPECT_EQ(chunks.at(0).payload_state, PayloadState::kExpired);
 }
 
 }  // namespace
