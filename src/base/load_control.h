@@ -63,20 +63,12 @@ struct LoadControl {
   Duration heartbeat_interval = 200ms;
   /// A disk, follower or node that has made no progress for this long has failed.
   Duration holder_stall_delay = 1500ms;
-  /// A slow shard gets this fraction of its measured capacity.
-  double holder_utilization = 0.8;
-  /// A node with a lower weight gets nothing, and a smaller gain of weight is not worth its moves.
-  double min_holder_weight = 0.25;
-  /// The time from a fault to the first probe. It doubles with each recurrence, up to the maximum.
-  Duration min_holder_exclusion = 10s;
-  Duration max_holder_exclusion = 160s;
   /// The time constant of a partition's expected load. It spans a few flush intervals of the taps.
   Duration partition_smoothing_time = 8s;
   /// Below this payload rate per shard, partitions count as equal.
   double negligible_bytes_per_s = 1e6;
-  /// The range of the fraction of its share by which a shard's load may deviate without moves.
+  /// The fraction of its share by which the loads of two shards must differ after a move between them.
   double imbalance_tolerance = 0.03;
-  double max_imbalance_tolerance = 0.3;
   /// A move costs an epoch and reconnections whatever its load is. So it counts as at least this much of a mean
   /// partition, and one with less does not repay that cost.
   double min_move_load = 0.5;

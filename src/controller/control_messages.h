@@ -12,7 +12,6 @@
 #include "base/load_control.h"
 #include "controller/map_identity.h"
 #include "replication/log_report.h"
-#include "replication/probe_request.h"
 #include "routing/cluster_map.h"
 #include "routing/role.h"
 #include "transport/link.h"
@@ -94,33 +93,6 @@ inline constexpr MessageType kLeaderIsAliveType = 4;
 
 /// From a leader whose store has lost the map. It has no fields. The node answers with a snapshot (kMapUpdateType).
 inline constexpr MessageType kRequestMapType = 5;
-
-/// From the leader, to an ingress or sink node.
-struct StartProbe {
-  static constexpr uint8_t kType = 6;
-
-  uint32_t id = 0;
-  uint16_t shard_index = 0;
-  ProbeRequest request;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(id, shard_index, request);
-  }
-};
-
-/// The answer to StartProbe.
-struct ProbeAnswer {
-  static constexpr uint8_t kType = 7;
-
-  uint32_t id = 0;
-  ProbeResult result;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(id, result);
-  }
-};
 
 /// From a new leader. It has no fields. The node answers with MapVersionAnswer.
 inline constexpr MessageType kQueryMapVersionType = 8;

@@ -19,8 +19,6 @@ namespace {
 constexpr uint32_t kEpochMargin = 1000 * kTermsPerEpoch;
 /// A new leader copies the map for each delta that it applies, which takes milliseconds with a large model.
 constexpr size_t kMaxStoredDeltaCount = 500;
-/// A leader ignores an attachment of another format. Earlier releases wrote formats 1 and 2, or none.
-constexpr uint8_t kAttachmentFormatVersion = 3;
 /// Long enough for two standbys to campaign in turn.
 constexpr Duration kHandoverDuration = 3s;
 /// Bounds the time without a leader if the standby that hears more nodes cannot reach the store.
@@ -69,9 +67,7 @@ void Controller::on_elected(const std::vector<Bytes>& updates) {
   spdlog::info("this controller leads, from map version {}", stored_map_->version);
   start_query(Phase::kQuerying);
   reset_roles();
-  restore_attachment(updates.empty() ? Bytes{} : decode_map_attachment(updates.back()));
-  stored_exclusions_ = encode_exclusions();
-  membership_.publish(stored_map_);
+  membership_.get_maps().publish(stored_map_);
 }
 
 void Controller::reset_roles() {
@@ -86,29 +82,17 @@ void Controller::reset_roles() {
   }
 }
 
-Bytes Controller::encode_attachment() const {
-  return encode(kAttachmentFormatVersion, get_exclusion_time(), roles_[0].health, roles_[1].health);
-}
-
-void Controller::restore_attachment(ByteView attachment) {
-  if (!attachment.empty() && attachment.front() == kAttachmentFormatVersion) {
-    Duration write_time{};
-    ByteReader{attachment.subspan(1)}(write_time, roles_[0].health, roles_[1].health);
-    exclusion_time_offset_ = write_time - membership_.get_time();
-  }
-}
-
 void Controller::on_deposed() {
   spdlog::warn("this controller does not lead any more");
   phase_ = Phase::kStandby;
   written_map_.reset();
-  membership_.publish(nullptr);
+  membership_.get_maps().publish(nullptr);
   fail_replies();
 }
 
 void Controller::on_stored() {
   stored_map_ = std::exchange(written_map_, nullptr);
-  membership_.publish(stored_map_);
+  membership_.get_maps().publish(stored_map_);
   send_replies();
 }
 
@@ -135,7 +119,7 @@ void Controller::tick() {
   }
   is_changed |= is_move_round && prune_pipelines(draft_, membership_);
   is_changed |= advance_erasure(draft_, membership_);
-  draft_.version += is_changed || encode_exclusions() != stored_exclusions_ ? 1 : 0;
+  draft_.version += is_changed ? 1 : 0;
   advance_pipeline_request();
   if (draft_.has_holders() && !stored_map_->has_holders()) {
     draft_.version = choose_first_assignment_version(draft_.version, loop_);
@@ -160,8 +144,8 @@ bool Controller::update_identity() {
   if (stored_map_->version == 0 || stored_map_->version < term_version_) {
     return false;
   }
-  membership_.discard_foreign_maps(draft_);
-  const MapIdentity highest = membership_.merge_map_identities(draft_.lineage);
+  membership_.get_maps().discard_foreign_maps(draft_);
+  const MapIdentity highest = membership_.get_maps().merge_map_identities(draft_.lineage);
   bool is_changed = highest.has_data && !std::exchange(draft_.has_data, true);
   if (highest.version > stored_map_->version || highest.ballot > stored_map_->ballot) {
     // No node's map supersedes the stored one, so that one is abandoned. Its node takes only a map that supersedes it.
@@ -180,7 +164,6 @@ void Controller::store_draft() {
   if (draft_.version > stored_map_->version && written_map_ == nullptr) {
     EAGERPIPE_CHECK(phase_ == Phase::kLeading);
     written_map_ = std::make_shared<ClusterMap>(draft_);
-    stored_exclusions_ = encode_exclusions();
     store_.write(encode_draft());
   }
 }
@@ -188,13 +171,12 @@ void Controller::store_draft() {
 /// etcd holds its last 5,000 writes in memory, so most writes are deltas. They add at most one snapshot's size to what
 /// a new leader reads (journal/controller-failover.md).
 StoredUpdate Controller::encode_draft() {
-  const Bytes attachment = encode_attachment();
-  Bytes delta = encode_map_update(*stored_map_, draft_, kNodeAudience, attachment);
+  Bytes delta = encode_map_update(*stored_map_, draft_, kNodeAudience);
   if (delta.size() <= delta_budget_bytes_ && stored_delta_count_++ < kMaxStoredDeltaCount) {
     delta_budget_bytes_ -= delta.size();
     return {.bytes = std::move(delta)};
   }
-  Bytes snapshot = encode_map_update({}, draft_, kNodeAudience, attachment);
+  Bytes snapshot = encode_map_update({}, draft_, kNodeAudience);
   delta_budget_bytes_ = snapshot.size();
   stored_delta_count_ = 0;
   return {.bytes = std::move(snapshot), .is_snapshot = true};
@@ -222,17 +204,17 @@ void Controller::start_query(Phase phase) {
   upgrade_refusal_.clear();
   draft_ = *stored_map_;
   fail_replies();
-  membership_.query_map_versions();
+  membership_.get_maps().query_map_versions();
 }
 
 bool Controller::confirm_history() {
   if (const MapIdentity base = get_identity(phase_ == Phase::kRestoring ? draft_ : *stored_map_);
-      membership_.has_superseding_map(base)) {
+      membership_.get_maps().has_superseding_map(base)) {
     // Another leader has written that map, and this one's next write fails, or the store is empty or old.
     if (phase_ != Phase::kRestoring) {
       start_query(Phase::kRestoring);
     }
-    if (const auto map = membership_.fetch_superseding_map(base)) {
+    if (const auto map = membership_.get_maps().fetch_superseding_map(base)) {
       spdlog::warn("a node has map version {}, but the store had version {}", map->version, stored_map_->version);
       draft_ = *map;
       reset_roles();
@@ -312,12 +294,6 @@ RoleView Controller::update_role_view(LogRole& role) {
                                .is_confirmed = member->heartbeat.map_version >= role.failure_version,
                                .heartbeat_delay = membership_.get_detector().get_heartbeat_delay(*member)};
     }
-    view.observations[id].has_no_copies = (draft_.*role.partitions).front().epoch > 0;
-  }
-  for (const PartitionInfo& partition : draft_.*role.partitions) {
-    for (const Holder& holder : partition.holders) {
-      view.observations[holder.shard.node].has_no_copies = false;
-    }
   }
   update_committed_indexes(view, draft_.*role.partitions, role.committed_indexes);
   view.committed_indexes = role.committed_indexes;
@@ -341,9 +317,9 @@ RoleView Controller::update_role_view(LogRole& role) {
     });
   }
   view.backlogged_partitions = backlogged_partitions_;
+  view.is_overloaded = role.health.is_overloaded();
   link_faults_.add_to_view(view);
-  if (role.health.update(view, draft_.*role.partitions, get_exclusion_time(),
-                         std::bind_front(&Controller::start_probe, this))) {
+  if (role.health.update(view, draft_.*role.partitions, membership_.get_time())) {
     // Its copies may be the only ones, if a failure of their other holder is not yet detected.
     role.failure_version = draft_.version + 1;
     for (NodeObservation& observation : view.observations) {
@@ -351,20 +327,6 @@ RoleView Controller::update_role_view(LogRole& role) {
     }
   }
   return view;
-}
-
-PendingProbe Controller::start_probe(ShardId shard, ProbeRequest request) {
-  if (request.peers.empty()) {
-    for (size_t id = 0; id < draft_.nodes.size(); ++id) {
-      const auto* peer_role = std::ranges::find(roles_, draft_.nodes[id].role, &LogRole::name);
-      if (id != shard.node && peer_role != roles_.end() && draft_.nodes[id].state == NodeState::kUp &&
-          peer_role->health.describe_impairment(id).empty()) {
-        request.peers.push_back(id);
-      }
-    }
-    request.required_peer_count = request.peers.size();
-  }
-  return membership_.start_probe(draft_.nodes[shard.node], shard.index, std::move(request));
 }
 
 bool Controller::plan_role(LogRole& role, bool is_move_round) {

@@ -131,15 +131,8 @@ class Controller : private MapStoreHandler {
   void send_replies();
   void fail_replies();
   void reset_roles();
-  /// The clock of HolderHealth. It continues from the previous leader's last write, so it never runs ahead.
-  Duration get_exclusion_time() const { return membership_.get_time() + exclusion_time_offset_; }
-  Bytes encode_exclusions() const { return encode(roles_[0].health, roles_[1].health); }
-  /// The exclusions and their clock are stored with every update of the map, and are not sent to the nodes.
-  Bytes encode_attachment() const;
-  void restore_attachment(ByteView attachment);
   bool plan_role(LogRole& role, bool is_move_round);
   RoleView update_role_view(LogRole& role);
-  PendingProbe start_probe(ShardId shard, ProbeRequest request);
   void store_draft();
   StoredUpdate encode_draft();
   /// Throws, or else calls `reply` or keeps it.
@@ -181,9 +174,6 @@ class Controller : private MapStoreHandler {
   /// How many more bytes of deltas may follow the stored snapshot.
   size_t delta_budget_bytes_ = 0;
   size_t stored_delta_count_ = 0;
-  /// As encode_exclusions, at the last write.
-  Bytes stored_exclusions_;
-  Duration exclusion_time_offset_{};
   /// The first version of this term, and the ballot from which it acknowledges edits.
   uint64_t term_version_ = 0;
   uint64_t term_ballot_ = 0;

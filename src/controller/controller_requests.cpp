@@ -214,8 +214,7 @@ nlohmann::json Controller::force_recovery() {
 
 nlohmann::json Controller::get_status() const {
   nlohmann::json impaired_nodes = nlohmann::json::object();
-  nlohmann::json shard_weights = nlohmann::json::object();
-  nlohmann::json slow_pairs = nlohmann::json::array();
+  std::vector<std::string> avoided_nodes;
   size_t recovering_count = 0;
   size_t inactive_count = 0;
   size_t stalled_count = 0;
@@ -230,13 +229,9 @@ nlohmann::json Controller::get_status() const {
     for (size_t id = 0; id < draft_.nodes.size(); ++id) {
       if (const std::string reason = role.health.describe_impairment(id); !reason.empty()) {
         impaired_nodes[draft_.nodes[id].name] = reason;
-      } else if (const double weight = role.health.get_weight(id); weight < 1) {
-        shard_weights[draft_.nodes[id].name] = std::vector(draft_.nodes[id].shards.size(), weight);
+      } else if (role.health.is_avoided(id)) {
+        avoided_nodes.push_back(draft_.nodes[id].name);
       }
-    }
-    for (const NodePair& pair : role.health.get_pair_health().list_slow_pairs()) {
-      slow_pairs.push_back(
-          nlohmann::json::array({draft_.nodes.at(pair.first).name, draft_.nodes.at(pair.second).name}));
     }
   }
   std::vector<uint32_t> pipeline_versions(stored_map_->pipelines.size());
@@ -254,8 +249,7 @@ nlohmann::json Controller::get_status() const {
           {"inactive_partition_count", inactive_count},
           {"stalled_partition_count", stalled_count},
           {"impaired_nodes", impaired_nodes},
-          {"shard_weights", shard_weights},
-          {"slow_pairs", slow_pairs}};
+          {"avoided_nodes", avoided_nodes}};
 }
 
 std::string Controller::describe_map_conflict() const {
@@ -293,14 +287,6 @@ std::vector<std::string> Controller::list_problems() const {
   if (phase_ == Phase::kLeading) {
     std::ranges::move(membership_.list_problems(draft_), std::back_inserter(problems));
     std::ranges::move(link_faults_.list_problems(draft_), std::back_inserter(problems));
-    for (const LogRole& role : roles_) {
-      for (const NodeId node : role.health.get_pair_health().get_isolated_nodes()) {
-        problems.push_back(fmt::format(
-            "node {} can hold no partition, because replication with each other node of its role has stalled; "
-            "check its network.advertise and its firewall",
-            draft_.nodes[node].name));
-      }
-    }
   }
   return problems;
 }

@@ -11,6 +11,8 @@ constexpr Duration kLateHeartbeatSilence = 2 * kHeartbeatInterval;
 constexpr Duration kMassFailureTimeout = 30s;
 /// A node that only other controllers hear stays up for this long, in which one of them can take the lead.
 constexpr Duration kHandoverTimeout = 2 * FailureDetector::kFailureTimeout;
+/// The time constant with which a late heartbeat is forgotten.
+constexpr Duration kPeakDelayLifetime = 10s;
 
 }  // namespace
 
@@ -31,7 +33,7 @@ void FailureDetector::record_heartbeat(Member& member) {
   }
   member.first_heartbeat_time = member.first_heartbeat_time.value_or(observed_time_);
   Duration& peak_delay = member.peak_heartbeat_delay;
-  peak_delay -= peak_delay / (kLoadControl.min_holder_exclusion / kHeartbeatInterval);
+  peak_delay -= peak_delay / (kPeakDelayLifetime / kHeartbeatInterval);
   peak_delay = std::clamp(get_heartbeat_delay(member), peak_delay, kFailureTimeout);
   member.last_heard_time = observed_time_;
 }

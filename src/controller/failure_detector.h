@@ -18,8 +18,6 @@ struct Member {
   StageValidationResult validation;
   /// Of the newest map that it has reported, or that was sent to it.
   MapIdentity map_identity;
-  /// Its answer to the latest query_map_versions.
-  std::optional<MapIdentity> queried_map;
   /// Of its latest MapSaved.
   MapIdentity saved_map;
   OpenStreams open_streams;

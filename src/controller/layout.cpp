@@ -13,7 +13,9 @@ constexpr int kMinDistantCost = 3;
 }  // namespace
 
 Layout::Layout(const RoleView& view, const std::vector<PartitionInfo>& partitions)
-    : view_(view), usages_(view.nodes.size()), full_load_(static_cast<double>(partitions.size()) / view.sum_weights()) {
+    : view_(view),
+      usages_(view.nodes.size()),
+      full_load_(static_cast<double>(partitions.size()) / view.count_eligible_shards()) {
   for (size_t node = 0; node < view.nodes.size(); ++node) {
     for (size_t index = 0; view.is_eligible(node) && index < view.nodes[node].shards.size(); ++index) {
       eligible_shards_.push_back({static_cast<NodeId>(node), static_cast<uint16_t>(index)});
@@ -70,10 +72,10 @@ size_t Layout::get_distance(ShardId first, ShardId second) const {
 }
 
 bool Layout::has_room(ShardId source, ShardId target) const {
-  const double copy_fraction = view_.get_used_fraction(source) / std::max(get_usage(source).copy_count, 1);
-  const double used_fraction = view_.get_used_fraction(target) + copy_fraction;
+  const double copy_fraction = view_.get_report(source).used_fraction / std::max(get_usage(source).copy_count, 1);
+  const double used_fraction = view_.get_report(target).used_fraction + copy_fraction;
   return used_fraction <= kMaxTargetUsedFraction ||
-         (used_fraction < 1 && view_.get_weight(source) < kLoadControl.min_holder_weight);
+         (used_fraction < 1 && view_.observations[source.node].max_level == 0);
 }
 
 std::optional<ShardId> Layout::choose_primary() const {
@@ -82,7 +84,7 @@ std::optional<ShardId> Layout::choose_primary() const {
   return shard == eligible_shards_.end() ? std::nullopt : std::optional(*shard);
 }
 
-std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders, double load,
+std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders,
                                              absl::FunctionRef<bool(ShardId)> is_allowed) const {
   const ShardId primary = holders.front().shard;
   const auto& follower_counts = get_usage(primary).follower_counts;
@@ -93,10 +95,9 @@ std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders, do
   const int tolerance = std::max(1, static_cast<int>(kLoadControl.imbalance_tolerance * get_full_load(kReceive)));
   const int distant_cost = 2 * max_shared_count + tolerance + kMinDistantCost;
   std::optional<ShardId> best;
-  std::tuple<PairState, bool, double, size_t> best_cost;
+  std::tuple<bool, bool, double, size_t> best_cost;
   for (const ShardId shard : eligible_shards_) {
-    const PairState pair_state = view_.get_pair_state(primary.node, shard.node);
-    if (pair_state == PairState::kStalled || !is_allowed(shard) ||
+    if (view_.is_pair_stalled(primary.node, shard.node) || !is_allowed(shard) ||
         std::ranges::any_of(holders,
                             [&](const Holder& holder) { return view_.is_same_host(holder.shard.node, shard.node); })) {
       continue;
@@ -106,8 +107,8 @@ std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders, do
     // Followers take equal parts, because each inherits its part when the primary fails.
     const size_t distance = get_distance(primary, shard);
     const int spread_cost = distance <= kFollowerDistance ? 2 * shared_count : distant_cost - (shared_count > 0);
-    const std::tuple cost(pair_state, view_.is_same_zone(primary.node, shard.node),
-                          (get_usage(shard).loads[kReceive] + load) / view_.get_weight(shard) + spread_cost, distance);
+    const std::tuple cost(view_.is_same_zone(primary.node, shard.node), view_.observations[shard.node].is_avoided,
+                          get_usage(shard).loads[kReceive] + spread_cost, distance);
     if (!best || cost < best_cost) {
       best = shard;
       best_cost = cost;
@@ -118,13 +119,33 @@ std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders, do
 
 std::optional<ShardId> Layout::choose_standby(ShardId primary, absl::FunctionRef<bool(ShardId)> is_allowed) const {
   std::optional<ShardId> best;
-  std::tuple<PairState, bool, size_t, int> best_cost;
+  std::tuple<bool, bool, size_t, int> best_cost;
   for (const ShardId shard : eligible_shards_) {
-    const std::tuple cost(view_.get_pair_state(primary.node, shard.node), view_.get_used_fraction(shard) >= 1,
+    const std::tuple cost(view_.observations[shard.node].is_avoided, view_.get_report(shard).used_fraction >= 1,
                           std::max(get_distance(primary, shard), kFollowerDistance), get_usage(shard).standby_count);
     if ((!best || cost < best_cost) && is_allowed(shard)) {
       best = shard;
       best_cost = cost;
+    }
+  }
+  return best;
+}
+
+std::optional<ShardId> Layout::choose_neighbor(ShardId primary, absl::FunctionRef<double(ShardId)> compute_cost) const {
+  const Usage& usage = get_usage(primary);
+  // A new link to a more distant shard is affordable while the primary has few followers.
+  const size_t max_distance = kFollowerDistance * (usage.follower_counts.size() < 2 * kFollowerDistance ? 2 : 1);
+  const size_t count = eligible_shards_.size();
+  std::optional<ShardId> best;
+  double best_cost = INFINITY;
+  for (size_t distance = 1; distance <= std::min(2 * kFollowerDistance, count / 2); ++distance) {
+    for (const size_t offset : {distance, count - distance}) {
+      const ShardId shard = eligible_shards_[(usage.ring_index + offset) % count];
+      const bool is_near = distance <= max_distance || usage.follower_counts.contains(shard);
+      if (const double cost = is_near ? compute_cost(shard) : INFINITY; cost < best_cost) {
+        best = shard;
+        best_cost = cost;
+      }
     }
   }
   return best;

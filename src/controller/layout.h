@@ -19,6 +19,11 @@ inline bool is_moving(const PartitionInfo& partition) {
   return partition.holders.size() == 3;
 }
 
+/// Whether a partition with `load` alone exceeds what may move at once off a shard whose share is `full_load`.
+inline bool is_dominant(double load, double full_load) {
+  return load > kLoadControl.urgent_move_budget * full_load;
+}
+
 /// A shard transmits the bytes of its primaries twice, and receives and writes those of all its copies.
 enum LoadDirection : uint8_t { kTransmit, kReceive };
 
@@ -49,14 +54,11 @@ class Layout {
   /// possible. A partition that stays among neighbors keeps its peers in the other roles, so it needs no new links.
   const std::vector<ShardId>& get_eligible_shards() const { return eligible_shards_; }
   const Usage& get_usage(ShardId shard) const;
-  /// The share of a shard with weight 1.
+  /// A shard's equal share.
   double get_full_load(LoadDirection direction) const { return direction == kReceive ? 2 * full_load_ : full_load_; }
-  /// A level is a load in multiples of the shard's share.
-  double compute_level(ShardId shard, LoadDirection direction, double load) const {
-    return load / view_.get_weight(shard) / get_full_load(direction);
-  }
-  double get_level(ShardId shard, LoadDirection direction) const {
-    return compute_level(shard, direction, get_usage(shard).loads[direction]);
+  /// A level is a load in multiples of that share.
+  double get_level(ShardId shard, LoadDirection direction, double added_load = 0) const {
+    return (get_usage(shard).loads[direction] + added_load) / get_full_load(direction);
   }
   /// The number of steps between two shards along the ring.
   size_t get_distance(ShardId first, ShardId second) const;
@@ -69,10 +71,13 @@ class Layout {
   /// Returns a lightly used shard on a host that is not among `holders`: in another zone than the first holder if
   /// possible, and its neighbor or follower unless another shard has far less load.
   std::optional<ShardId> choose_backup(
-      std::span<const Holder> holders, double load,
+      std::span<const Holder> holders,
       absl::FunctionRef<bool(ShardId)> is_allowed = [](ShardId /*shard*/) { return true; }) const;
   /// Returns the allowed shard with the fewest standbys, among the healthy neighbors of `primary` if possible.
   std::optional<ShardId> choose_standby(ShardId primary, absl::FunctionRef<bool(ShardId)> is_allowed) const;
+  /// Returns the shard with the lowest finite cost among those near `primary`. A more distant holder would need new
+  /// links to its peers in every role.
+  std::optional<ShardId> choose_neighbor(ShardId primary, absl::FunctionRef<double(ShardId)> compute_cost) const;
 
  private:
   void count(const PartitionInfo& partition, double load, int step);

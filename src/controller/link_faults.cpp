@@ -24,6 +24,11 @@ bool has_own_delay(const Membership& membership, const NodeInfo& node) {
          std::ranges::any_of(member->heartbeat.reports, has_late_follower);
 }
 
+/// For how long a path between a node of the view's role and `peer` must have been faulty.
+Duration get_min_duration(const RoleView& view, NodeId peer) {
+  return view.is_overloaded && view.nodes[peer].role == view.role ? kOverloadStallDelay : kMinFaultDuration;
+}
+
 std::vector<bool> find_nodes_in_service(const ClusterMap& map) {
   std::vector<bool> is_in_service(map.nodes.size());
   for (size_t id = 0; id < map.nodes.size(); ++id) {
@@ -62,7 +67,8 @@ void LinkFaults::update(const ClusterMap& map, const Membership& membership) {
       }
     }
     for (const NodeId peer : member->heartbeat.slow_nodes) {
-      if (is_running(peer) && may_have_slow_path(id) && may_have_slow_path(peer)) {
+      if (is_running(peer) &&
+          (previous_times.contains({id, peer}) || (may_have_slow_path(id) && may_have_slow_path(peer)))) {
         record_fault({id, peer}, previous_times);
         slow_pairs_.emplace(id, peer);
       }
@@ -85,11 +91,11 @@ bool LinkFaults::has_several_faults(const RoleView& view, NodeId node, std::stri
                              [&](const auto& fault) { return view.nodes[fault.first].role == role && ++count > 1; });
 }
 
-std::string LinkFaults::find_unreachable_role(const RoleView& view, NodeId node, Duration min_duration) const {
+std::string LinkFaults::find_unreachable_role(const RoleView& view, NodeId node) const {
   std::map<std::string_view, ptrdiff_t> witness_counts;
   for (const auto& [peer, start_time] : start_times_by_end_.at(node)) {
     // A peer that also misses another node of this role is more probably the faulty end.
-    if (now_ - start_time >= min_duration && !has_several_faults(view, peer, view.nodes[node].role)) {
+    if (now_ - start_time >= get_min_duration(view, peer) && !has_several_faults(view, peer, view.nodes[node].role)) {
       ++witness_counts[view.nodes[peer].role];
     }
   }
@@ -106,35 +112,25 @@ std::string LinkFaults::find_unreachable_role(const RoleView& view, NodeId node,
 
 void LinkFaults::add_to_view(RoleView& view) const {
   for (const auto& [node, peers] : start_times_by_end_) {
-    if (view.nodes[node].role == view.role) {
-      const std::string role = find_unreachable_role(view, node, kMinFaultDuration);
-      view.observations[node].link_error = role.empty() ? "" : fmt::format("it is cut off from the {} nodes", role);
-    } else if (view.nodes[node].role == kSinkRole && !find_unreachable_role(view, node, 0s).empty()) {
-      for (const auto& [peer, start_time] : peers) {
-        view.observations[peer].has_cut_off_peer = true;
-      }
+    if (const std::string role = view.nodes[node].role == view.role ? find_unreachable_role(view, node) : "";
+        !role.empty()) {
+      view.observations[node].link_error = fmt::format("it is cut off from the {} nodes", role);
     }
   }
-  add_feedback_faults(view);
-}
-
-void LinkFaults::add_feedback_faults(RoleView& view) const {
   const bool is_sink_view = view.role == kSinkRole;
   for (const auto& [pair, start_time] : start_times_) {
     const auto [node, peer] = is_sink_view ? pair : Pair(pair.second, pair.first);
-    NodeObservation& observation = view.observations[node];
-    if (view.nodes[pair.first].role != kSinkRole || !is_in_service_[node] || !is_in_service_[peer]) {
+    if (view.nodes[node].role != view.role || now_ - start_time < get_min_duration(view, peer)) {
       continue;
     }
-    const bool is_slow = slow_pairs_.contains(pair);
-    observation.slow_peer = peer;
-    // An ingress node reports by itself that a sink cannot reach it.
-    const bool is_due = is_sink_view
-                            ? now_ - start_time >= kSinkReplacementDelay
-                            : is_slow && now_ - start_time >= kMinFaultDuration && !observation.has_cut_off_peer;
-    if (is_due && observation.link_error.empty()) {
-      observation.link_error =
-          fmt::format("its path to node {} is {}", view.nodes[peer].name, is_slow ? "very slow" : "down");
+    std::string& error = view.observations[node].link_error;
+    if (view.nodes[peer].role == view.role) {
+      view.stalled_pairs.insert(std::minmax(node, peer));
+    } else if (view.nodes[pair.first].role == kSinkRole && is_in_service_[peer] && error.empty() &&
+               (is_sink_view ? now_ - start_time >= kSinkReplacementDelay
+                             : !has_several_faults(view, peer, view.role))) {
+      error = fmt::format("its path to node {} is {}", view.nodes[peer].name,
+                          slow_pairs_.contains(pair) ? "very slow" : "down");
     }
   }
 }

@@ -23,29 +23,27 @@ double LoadEstimator::Estimate::compute_ripple(double load) const {
 
 void LoadEstimator::update(const RoleView& view, const std::vector<PartitionInfo>& partitions) {
   const double total_rate = std::max(update_rates(view, partitions), 1.0);
-  load_.partition_bytes_per_s = total_rate / static_cast<double>(partitions.size());
-  load_.recent.resize(partitions.size());
+  const double mean_rate = total_rate / static_cast<double>(partitions.size());
   load_.expected.resize(partitions.size());
   // A nearly idle role says little about its future load, so its partitions count as equal.
-  const double shard_rate = total_rate / view.sum_weights();
+  const double shard_rate = total_rate / view.count_eligible_shards();
   overload_evidence_ = view.is_overloaded
                            ? std::lerp(1.0, overload_evidence_, compute_decay(kLoadControl.ejection_time))
                            : overload_evidence_ * compute_decay(kLoadControl.estimate_lifetime);
   const double confidence =
       std::max(1 / (1 + std::pow(kLoadControl.negligible_bytes_per_s / shard_rate, 2)), overload_evidence_);
-  load_.idle_load = 1 - confidence;
   const double gain = 1 - compute_decay(kLoadControl.partition_smoothing_time);
   // A new heavy partition lowers the relative load of all others, which is no ripple of theirs.
   double smoothed_sum = 0;
   double deviation_sum = 0;
   for (const Estimate& estimate : estimates_) {
     smoothed_sum += estimate.smoothed_load;
-    deviation_sum += estimate.compute_ripple(estimate.recent_rate / load_.partition_bytes_per_s);
+    deviation_sum += estimate.compute_ripple(estimate.recent_rate / mean_rate);
   }
   const double scale = 1 + deviation_sum / std::max(smoothed_sum, 1.0);
   for (size_t id = 0; id < partitions.size(); ++id) {
     Estimate& estimate = estimates_[id];
-    const double load = estimate.recent_rate / load_.partition_bytes_per_s;
+    const double load = estimate.recent_rate / mean_rate;
     estimate.smoothed_load *= scale;
     const double deviation = estimate.compute_ripple(load);
     const bool is_ripple = deviation == load - estimate.smoothed_load;
@@ -53,7 +51,6 @@ void LoadEstimator::update(const RoleView& view, const std::vector<PartitionInfo
     // The average restarts at a change, and weights later samples more, because the primary's meter is still settling.
     estimate.sample_count = is_ripple ? estimate.sample_count + 1 : 1;
     estimate.smoothed_load = std::lerp(estimate.smoothed_load, load, std::max(gain, 2 / (estimate.sample_count + 1)));
-    load_.recent[id] = std::lerp(1.0, load, confidence);
     load_.expected[id] = std::lerp(1.0, estimate.smoothed_load, confidence);
   }
 }

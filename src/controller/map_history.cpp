@@ -38,7 +38,7 @@ std::vector<const NodeInfo*> list_holder_nodes(const ClusterMap& map) {
 /// A map of another lineage without data is as good as an empty disk.
 std::optional<uint64_t> find_covered_version(const NodeInfo& node, const ClusterMap& map,
                                              const Membership& membership) {
-  const std::optional<MapIdentity> answer = membership.find_queried_map(node.name);
+  const std::optional<MapIdentity> answer = membership.get_maps().find_queried_map(node.name);
   if (!answer) {
     return std::nullopt;
   }

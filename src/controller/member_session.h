@@ -61,8 +61,6 @@ class MemberSession : public LinkHandler {
     }
   }
 
-  void send(const StartProbe& message) { link_->send(message); }
-
   void destroy() {
     if (member_ != nullptr) {
       member_->session = nullptr;
@@ -72,11 +70,11 @@ class MemberSession : public LinkHandler {
 
  private:
   bool send_map() {
-    const MapIdentity& published = owner_.published_identity_;
-    if (!is_connected() || !owner_.is_leader_ || !member_->map_identity.can_advance_to(published)) {
+    const MapIdentity& published = owner_.maps_.published_identity_;
+    if (!is_connected() || !owner_.maps_.is_publishing() || !member_->map_identity.can_advance_to(published)) {
       return false;
     }
-    owner_.sender_.send_update(*link_, member_->map_identity.version);
+    owner_.maps_.sender_.send_update(*link_, member_->map_identity.version);
     record_map(published);
     return true;
   }
@@ -106,11 +104,6 @@ class MemberSession : public LinkHandler {
       if (auto result = decode<StageValidationResult>(body); result.id == validation_id_) {
         member_->validation = std::move(result);
       }
-    } else if (type == ProbeAnswer::kType) {
-      auto answer = decode<ProbeAnswer>(body);
-      if (const PendingProbe probe = owner_.probes_[answer.id].lock()) {
-        *probe = std::move(answer.result);
-      }
     } else if (type != Heartbeat::kType && type != kMapUpdateType && type != OpenStreams::kType) {
       LinkHandler::on_message(type, body);
     } else if (const auto whole_body = assembler_.add_fragment(body); whole_body && type == Heartbeat::kType) {
@@ -118,7 +111,7 @@ class MemberSession : public LinkHandler {
     } else if (whole_body && type == OpenStreams::kType) {
       member_->open_streams = decode<OpenStreams>(*whole_body);
     } else if (whole_body) {
-      owner_.fetched_map_ = apply_map_update({}, *whole_body);
+      owner_.maps_.fetched_map_ = apply_map_update({}, *whole_body);
       is_map_requested_ = false;
     }
   }
@@ -132,7 +125,7 @@ class MemberSession : public LinkHandler {
     member_ = &owner_.admit(hello);
     member_->session = this;
     member_->map_identity = hello.map_identity;
-    if (owner_.is_leader_) {
+    if (owner_.maps_.is_publishing()) {
       query_map_version();
     }
     send_update();
@@ -141,7 +134,7 @@ class MemberSession : public LinkHandler {
   void handle_map_version(const MapIdentity& identity) {
     record_map(identity);
     if (--unanswered_query_count_ == 0) {
-      member_->queried_map = identity;
+      owner_.maps_.queried_maps_[member_->node.name] = identity;
     }
   }
 
@@ -154,14 +147,14 @@ class MemberSession : public LinkHandler {
     owner_.detector_.record_heartbeat(*member_);
     const TenantShares shares = owner_.quota_allocator_.allocate_shares(
         member_->node.incarnation, member_->heartbeat.tenant_reports, owner_.loop_.get_time());
-    if (owner_.is_leader_) {
+    if (owner_.maps_.is_publishing()) {
       link_->send_message(kLeaderIsAliveType, encode(member_->heartbeat.time_ns));
     }
-    if (owner_.is_leader_ && !shares.shards.empty()) {
+    if (owner_.maps_.is_publishing() && !shares.shards.empty()) {
       send_fragments(*link_, TenantShares::kType, encode(shares));
     }
     if (confirms_first_map) {
-      owner_.send_first_maps();
+      owner_.maps_.send_first_maps();
     }
   }
 

@@ -53,7 +53,7 @@ Membership::~Membership() = default;
 
 void Membership::advance_time() {
   detector_.advance_time(loop_.get_time(), sessions_.size());
-  send_first_maps();
+  maps_.send_first_maps();
 }
 
 bool Membership::is_heard(const Member& member) const {
@@ -123,6 +123,7 @@ Member& Membership::admit(const NodeHello& hello) {
   }
   if (is_new || member.node.incarnation != node.incarnation) {
     member = {.node = node, .last_heard_time = get_time()};
+    maps_.forget_queried_map(node.name);
   }
   member.has_exited = false;
   return member;
@@ -230,17 +231,6 @@ bool Membership::update_nodes(ClusterMap& map, bool is_mass_failure_confirmed) c
   return is_changed || !joining_nodes.empty();
 }
 
-PendingProbe Membership::start_probe(const NodeInfo& node, uint16_t shard_index, ProbeRequest request) {
-  std::erase_if(probes_, [](const auto& entry) { return entry.second.expired(); });
-  auto probe = std::make_shared<std::optional<ProbeResult>>();
-  if (const Member* member = find_member(node);
-      member != nullptr && member->session != nullptr && member->session->is_connected()) {
-    probes_[++next_probe_id_] = probe;
-    member->session->send({next_probe_id_, shard_index, std::move(request)});
-  }
-  return probe;
-}
-
 void Membership::request_validation(const NodeInfo& node, uint64_t id, ByteView request) {
   if (const Member* member = find_member(node); member != nullptr && member->session != nullptr) {
     member->session->request_validation(id, request);
@@ -253,6 +243,16 @@ OpenStreams Membership::merge_open_streams() const {
     streams.merge_counts(member.open_streams);
   }
   return streams;
+}
+
+std::vector<const NodeInfo*> Membership::list_conflicting_nodes(const ClusterMap& map) const {
+  std::vector<const NodeInfo*> nodes;
+  for (const auto& [name, member] : members_) {
+    if (member.session != nullptr && member.map_identity.has_data && !member.map_identity.can_join(get_identity(map))) {
+      nodes.push_back(&member.node);
+    }
+  }
+  return nodes;
 }
 
 void Membership::announce_stop() {

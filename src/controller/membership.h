@@ -6,10 +6,9 @@
 #include <optional>
 #include <string>
 
-#include "controller/exclusion.h"
 #include "controller/failure_detector.h"
+#include "controller/map_exchange.h"
 #include "controller/quota_allocator.h"
-#include "routing/map_transfer.h"
 #include "routing/map_view.h"
 #include "transport/transport.h"
 
@@ -31,6 +30,8 @@ class Membership {
   void advance_time();
   Duration get_time() const { return detector_.get_time(); }
   const FailureDetector& get_detector() const { return detector_; }
+  MapExchange& get_maps() { return maps_; }
+  const MapExchange& get_maps() const { return maps_; }
 
   /// Adds the nodes that have joined to `map`, and updates states and incarnations. Returns whether it changed any.
   /// Unless `is_mass_failure_confirmed`, the silence of most nodes of a role is believed only after a long time.
@@ -46,26 +47,9 @@ class Membership {
   /// Time since a name was last heard of for the first time.
   Duration get_time_since_join() const { return get_time() - last_join_time_; }
 
-  /// No answer comes without a link.
-  PendingProbe start_probe(const NodeInfo& node, uint16_t shard_index, ProbeRequest request);
   /// Sends `request`, an encoded ValidateStage with that `id`, unless the node has no link or got it on this link.
   void request_validation(const NodeInfo& node, uint64_t id, ByteView request);
-  /// Starts to send `map` to the nodes as their leader, or stops if it is null.
-  void publish(std::shared_ptr<const ClusterMap> map);
-  /// Asks every node for its map's version, also those that connect later, and forgets the earlier answers. A
-  /// heartbeat would not do, because it may have been sent before the previous leader's last map.
-  void query_map_versions();
-  /// The answer of the node that is named `name`, if it has arrived.
-  std::optional<MapIdentity> find_queried_map(const std::string& name) const;
-  /// Whether a connected node has a map that supersedes `base`.
-  bool has_superseding_map(const MapIdentity& base) const;
-  /// Needs has_superseding_map. Returns such a map once it has arrived; until then asks for it and returns null.
-  std::shared_ptr<const ClusterMap> fetch_superseding_map(const MapIdentity& base);
-  /// The maximum of each field over the connected nodes that have a map of `lineage`.
-  MapIdentity merge_map_identities(uint64_t lineage) const;
   OpenStreams merge_open_streams() const;
-  /// Sends kDiscardMapType to each node without data that cannot join `map`.
-  void discard_foreign_maps(const ClusterMap& map);
   /// The connected nodes with data that cannot join `map`.
   std::vector<const NodeInfo*> list_conflicting_nodes(const ClusterMap& map) const;
   void announce_stop();
@@ -76,8 +60,6 @@ class Membership {
   bool is_replaced(const NodeHello& hello) const;
   bool is_heard(const Member& member) const;
   Member& admit(const NodeHello& hello);
-  /// To the nodes that have no map.
-  void send_first_maps();
   bool update_node_state(NodeInfo& node, const ClusterMap& map, bool is_mass_failure_confirmed) const;
 
   EventLoop& loop_;
@@ -90,12 +72,7 @@ class Membership {
   FailureDetector detector_;
   QuotaAllocator quota_allocator_;
   std::list<MemberSession> sessions_;
-  std::map<uint32_t, PendingProbe::weak_type> probes_;
-  uint32_t next_probe_id_ = 0;
-  bool is_leader_ = false;
-  MapSender sender_{kNodeAudience};
-  MapIdentity published_identity_;
-  std::shared_ptr<const ClusterMap> fetched_map_;
+  MapExchange maps_{sessions_};
 };
 
 }  // namespace eagerpipe

@@ -1,29 +1,15 @@
 #include "controller/partition_balancer.h"
 
-#include <algorithm>
-#include <cmath>
-
 #include <spdlog/spdlog.h>
-
-#include "base/load_control.h"
-#include "routing/epoch.h"
 
 namespace eagerpipe {
 namespace {
 
-/// The fraction of the role's load that may move at once.
-constexpr double kMaxMovedFraction = 0.3;
-/// This part is for slow shards, and for those far from their share.
-constexpr double kReservedFraction = 0.15;
-/// The rates at which that part and the rest refill. A new primary replays about 1.3 s of its streams, so lasting moves
-/// add at most 5% to the load of the stages.
-constexpr double kReservedFractionPerSecond = 0.04;
-constexpr double kFractionPerSecond = 0.01;
-
-/// The fraction of its share by which the load of a congested shard, and that of any other, may exceed it. Moves then
-/// continue to within kFinalDeviation, so that noise does not start them again.
+/// The fraction of its share by which the load of a congested shard may exceed it, that of any other, and that of one
+/// whose rate does not show its demand. Moves continue to within kFinalDeviation, so that noise does not restart them.
 constexpr double kCongestedTolerance = 0.02;
 constexpr double kTolerance = 0.07;
+constexpr double kMaxTolerance = 0.3;
 constexpr double kFinalDeviation = 0.01;
 /// Moves start once a shard's accumulated excess equals its share for this long, which is about a move's pause.
 constexpr Duration kMoveCost = 40ms;
@@ -31,7 +17,7 @@ constexpr Duration kMoveCost = 40ms;
 constexpr Duration kSinkMoveCost = 400ms;
 constexpr Duration kExcessLifetime = 4s;
 
-/// After a new primary, and after a handover or a lag. The second is also the first exclusion of a shard.
+/// After a new primary, and after a handover or a lag.
 constexpr Duration kCooldownTime = 8s;
 constexpr Duration kPinTime = 30s;
 /// By then a lagging stream has tried its holders.
@@ -47,79 +33,63 @@ bool is_stage_overloaded(const RoleView& view) {
 bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInfo>& partitions) {
   now_ += kLoadControl.move_interval;
   histories_.resize(partitions.size());
-  const double refill_rate = budget_ < kReservedFraction ? kReservedFractionPerSecond : kFractionPerSecond;
-  budget_ = std::min(budget_ + refill_rate * to_seconds(kLoadControl.move_interval), kMaxMovedFraction);
-  MovePlanner planner(view, partitions);
+  budget_.refill();
+  are_loads_limited_ = view.is_overloaded && (view.role == kSinkRole || view.is_downstream_overloaded ||
+                                              view.has_reported_overload(Overload::kIngress));
+  MovePlanner planner(view, partitions, budget_);
   planner.relieve_full_shards();
   planner.move_misplaced_partitions();
-  follow_handovers(view, partitions, planner);
-  const std::set<ShardId> unsettled_shards = pin_costly_partitions(view, partitions, planner);
+  pin_costly_partitions(view, partitions, planner);
   review_lags(view, partitions, planner);
   for (const LoadDirection direction : {kTransmit, kReceive}) {
-    balance_direction(view, planner, direction, unsettled_shards);
+    balance_direction(view, planner, direction);
   }
   return planner.has_moved();
 }
 
-void PartitionBalancer::balance_direction(const RoleView& view, MovePlanner& planner, LoadDirection direction,
-                                          const std::set<ShardId>& unsettled_shards) {
+void PartitionBalancer::balance_direction(const RoleView& view, MovePlanner& planner, LoadDirection direction) {
   const Layout& layout = planner.get_layout();
-  const auto get_level = [&](ShardId shard) { return layout.get_level(shard, direction); };
-  std::vector<ShardId> shards = layout.get_eligible_shards();
-  std::ranges::stable_sort(shards, std::greater{}, get_level);
   std::erase_if(triggers_[direction], [&](const auto& entry) { return !view.is_eligible(entry.first.node); });
-  const double level = planner.compute_reachable_level(direction);
-  for (const ShardId shard : shards) {
+  const double level = planner.compute_common_level(direction);
+  const bool is_paused = is_stage_overloaded(view);
+  std::map<ShardId, MovePlanner::Goal> goals;
+  for (const ShardId shard : layout.get_eligible_shards()) {
     Trigger& trigger = triggers_[direction][shard];
-    const double deviation = get_level(shard) - level;
-    update_trigger(trigger, view, shard, deviation, layout.compute_level(shard, direction, 1));
-    const bool is_relief = deviation > 0 && view.is_slow(shard);
-    const bool is_urgent = is_relief || std::abs(deviation) > kLoadControl.max_imbalance_tolerance;
-    // The moves to a new shard, and off one with a lowered weight, end by themselves.
-    const bool is_free = trigger.is_joining || (is_relief && view.get_weight(shard) < 1);
-    const double budget = is_free ? 1 : budget_ - (is_urgent ? 0 : kReservedFraction);
-    if (!trigger.is_active || !view.is_planning_round || budget <= 0 ||
-        (unsettled_shards.contains(shard) && !is_relief)) {
-      continue;
+    const double deviation = layout.get_level(shard, direction) - level;
+    const bool is_congested = view.congested_shards.contains(shard);
+    update_trigger(trigger, view, shard, deviation, 1 / layout.get_full_load(direction));
+    trigger.is_active &= is_paused ? deviation > 0 && is_congested && view.role == kSinkRole
+                                   : !are_loads_limited_ || (deviation > 0 ? is_congested : trigger.is_joining);
+    if (const double max_level = view.observations[shard.node].max_level; level + deviation > max_level) {
+      goals[shard] = {.max_level = max_level, .priority = MovePriority::kUnlimited};
+    } else if (trigger.is_active && deviation > 0) {
+      goals[shard] = {.max_level = level + kFinalDeviation,
+                      .priority = is_congested ? MovePriority::kUrgent : MovePriority::kPlanned};
+    } else if (trigger.is_active) {
+      goals[shard] = {.min_level = level - kFinalDeviation,
+                      .priority = trigger.is_joining ? MovePriority::kUnlimited : MovePriority::kPlanned};
     }
-    planner.set_budget(budget);
-    deviation > 0 ? planner.shed_load(shard, direction, level + kFinalDeviation)
-                  : planner.attract_load(shard, direction, level - kFinalDeviation);
-    budget_ -= is_free ? 0 : budget - planner.get_budget();
-    trigger.is_active = std::abs(get_level(shard) - level) > kFinalDeviation && planner.is_moving(shard);
+  }
+  if (!view.is_planning_round || goals.empty()) {
+    return;
+  }
+  planner.move_for_load(direction, goals);
+  for (const auto& [shard, goal] : goals) {
+    triggers_[direction][shard].is_active &=
+        std::abs(layout.get_level(shard, direction) - level) > kFinalDeviation && planner.is_moving(shard);
   }
 }
 
-void PartitionBalancer::follow_handovers(const RoleView& view, const std::vector<PartitionInfo>& partitions,
-                                         MovePlanner& planner) {
-  view.visit_reports([&](ShardId primary, const LogReport& report) {
+void PartitionBalancer::pin_costly_partitions(const RoleView& view, const std::vector<PartitionInfo>& partitions,
+                                              MovePlanner& planner) {
+  view.visit_reports([&](ShardId /*primary*/, const LogReport& report) {
     for (const LeadershipChange& change : report.leadership_changes) {
-      if (change.partition >= partitions.size() || !change.is_planned) {
-        continue;
-      }
-      planner.freeze_partition(change.partition);
-      histories_[change.partition].pin_end_time = now_ + kPinTime;
-      const Holders& holders = partitions[change.partition].holders;
-      // The map may show the change already, and a report of an earlier round has then named the slow shard.
-      // A dominant partition also moves because it fills any holder.
-      if (holders.size() > 1 && !planner.is_dominant(change.partition) &&
-          is_term_of_epoch(change.term, partitions[change.partition].epoch)) {
-        exclusions_[holders[holders[0].shard == primary ? 1 : 0].shard].record_fault(now_, kPinTime);
+      if (change.partition < partitions.size() && change.is_planned) {
+        planner.freeze_partition(change.partition);
+        histories_[change.partition].pin_end_time = now_ + kPinTime;
       }
     }
   });
-  std::erase_if(exclusions_, [&](const auto& entry) { return entry.second.is_expired(now_); });
-  for (const auto& [shard, exclusion] : exclusions_) {
-    if (now_ < exclusion.end_time) {
-      planner.avoid_shard(shard);
-    }
-  }
-}
-
-std::set<ShardId> PartitionBalancer::pin_costly_partitions(const RoleView& view,
-                                                           const std::vector<PartitionInfo>& partitions,
-                                                           MovePlanner& planner) {
-  std::set<ShardId> unsettled_shards;
   const bool is_input_refused = view.has_reported_overload(Overload::kIngress);
   for (size_t id = 0; id < partitions.size(); ++id) {
     History& history = histories_[id];
@@ -129,18 +99,14 @@ std::set<ShardId> PartitionBalancer::pin_costly_partitions(const RoleView& view,
     }
     const bool is_recent = now_ < history.cooldown_end_time;
     const bool is_backlogged = view.backlogged_partitions.contains(id);
-    const bool has_slow_backup = view.get_weight(partitions[id].holders.back().shard) < kLoadControl.min_holder_weight;
+    const bool has_slow_backup = view.observations[partitions[id].holders.back().shard.node].max_level == 0;
     if (is_recent && !has_slow_backup && (is_backlogged || view.is_overloaded || planner.is_dominant(id))) {
       planner.freeze_partition(id);
     } else if (now_ < history.pin_end_time || (is_recent && planner.is_heavy(id)) ||
                (is_backlogged && !is_input_refused)) {
       planner.pin_partition(id);
     }
-    if (now_ < history.pin_end_time && planner.is_dominant(id)) {
-      unsettled_shards.insert({partitions[id].holders.front().shard, partitions[id].holders.back().shard});
-    }
   }
-  return unsettled_shards;
 }
 
 void PartitionBalancer::review_lags(const RoleView& view, const std::vector<PartitionInfo>& partitions,
@@ -180,25 +146,17 @@ void PartitionBalancer::review_lags(const RoleView& view, const std::vector<Part
 
 void PartitionBalancer::update_trigger(Trigger& trigger, const RoleView& view, ShardId shard, double deviation,
                                        double granularity) const {
-  const bool has_full_weight = view.get_weight(shard) == 1;
-  const bool is_congested = view.congested_shards.contains(shard);
-  const bool is_distorted = has_full_weight && (view.is_overloaded || now_ < catch_up_end_time_);
-  const double tolerance = is_distorted ? kLoadControl.max_imbalance_tolerance
-                                        : std::max(2 * granularity, is_congested ? kCongestedTolerance : kTolerance);
+  const double usual_tolerance = view.congested_shards.contains(shard) ? kCongestedTolerance : kTolerance;
+  const double tolerance = view.is_overloaded || now_ < catch_up_end_time_
+                               ? kMaxTolerance
+                               : std::clamp(2 * granularity, usual_tolerance, kMaxTolerance);
   // A shard with too little load delays nothing itself, so its deviation counts half.
-  const double excess = std::max(deviation, -deviation / 2) - std::min(tolerance, kLoadControl.max_imbalance_tolerance);
+  const double excess = std::max(deviation, -deviation / 2) - tolerance;
   const double cost_s = to_seconds(view.role == kSinkRole ? kSinkMoveCost : kMoveCost);
   const double rate = excess - trigger.excess_s / to_seconds(kExcessLifetime);
   trigger.excess_s = std::clamp(trigger.excess_s + rate * to_seconds(kLoadControl.move_interval), 0.0, 2 * cost_s);
   trigger.is_joining &= deviation < 0 && (excess > 0 || trigger.is_active);
   trigger.is_active |= excess > 0 && trigger.excess_s >= cost_s;
-  // In an overload, a shard's load is what it could take, and no move adds capacity except to a new or from a slow one.
-  if (is_stage_overloaded(view)) {
-    trigger.is_active &= deviation > 0 && (!has_full_weight || (is_congested && view.role == kSinkRole));
-  } else if (view.is_overloaded && (view.role == kSinkRole || view.is_downstream_overloaded ||
-                                    view.has_reported_overload(Overload::kIngress))) {
-    trigger.is_active &= deviation > 0 ? view.is_slow(shard) : trigger.is_joining;
-  }
 }
 
 }  // namespace eagerpipe

@@ -3,14 +3,12 @@
 #include <array>
 #include <map>
 
-#include "controller/exclusion.h"
 #include "controller/partition_moves.h"
 
 namespace eagerpipe {
 
-/// Decides which shards of one role shed or attract load, so that each one's share follows its weight. A shard starts
-/// once its deviation from the common level has cost more than the moves will, and stops when no move helps. All
-/// shards share one budget. See journal/restrained-moves.md.
+/// Decides which shards of one role shed or attract load. A shard starts once its deviation from the common level has
+/// cost more than the moves will, and stops when no move helps. See journal/restrained-moves.md.
 class PartitionBalancer {
  public:
   /// Call it once per `kLoadControl.move_interval`. Returns whether it changed `partitions`.
@@ -21,7 +19,7 @@ class PartitionBalancer {
  private:
   /// Of one shard and direction.
   struct Trigger {
-    /// The shard has become eligible, and has not reached its share yet. Those moves do not use the budget.
+    /// The shard has become eligible, and has not reached its share yet.
     bool is_joining = true;
     /// The decaying integral over time of the deviation beyond the tolerance.
     double excess_s = 0;
@@ -39,30 +37,24 @@ class PartitionBalancer {
     std::vector<NodeId> replaced_nodes;
   };
 
-  /// The holders move partitions away from slow shards by themselves, and no move for load may undo that.
-  void follow_handovers(const RoleView& view, const std::vector<PartitionInfo>& partitions, MovePlanner& planner);
-  /// The holders of a lagging stream try each other in turn. If the lag outlasts that, they get another candidate.
-  void review_lags(const RoleView& view, const std::vector<PartitionInfo>& partitions, MovePlanner& planner);
   /// Each new primary discards the chunks in transfer and makes the streams replay. That prolongs the stall of a
   /// stream that is late already, and frequent changes starve some (P3).
-  /// Returns the holders of the dominant partitions that may soon be handed over again, so that nothing makes room.
-  std::set<ShardId> pin_costly_partitions(const RoleView& view, const std::vector<PartitionInfo>& partitions,
-                                          MovePlanner& planner);
+  void pin_costly_partitions(const RoleView& view, const std::vector<PartitionInfo>& partitions, MovePlanner& planner);
+  /// The holders of a lagging stream try each other in turn. If the lag outlasts that, they get another candidate.
+  void review_lags(const RoleView& view, const std::vector<PartitionInfo>& partitions, MovePlanner& planner);
   /// `deviation` is the shard's level less the common one, and `granularity` the level of one mean partition.
   void update_trigger(Trigger& trigger, const RoleView& view, ShardId shard, double deviation,
                       double granularity) const;
-  void balance_direction(const RoleView& view, MovePlanner& planner, LoadDirection direction,
-                         const std::set<ShardId>& unsettled_shards);
+  void balance_direction(const RoleView& view, MovePlanner& planner, LoadDirection direction);
 
   std::array<std::map<ShardId, Trigger>, 2> triggers_;
   /// By partition.
   std::vector<History> histories_;
-  /// Until when each shard gets no load back that its peers have taken from it.
-  std::map<ShardId, Exclusion> exclusions_;
   Duration now_{};
-  /// The fraction of the role's load that may move now.
-  double budget_ = 1;
+  MoveBudget budget_;
   Duration catch_up_end_time_{};
+  /// In an overload a shard's load is what it could take, so only a move to a new shard adds capacity.
+  bool are_loads_limited_ = false;
 };
 
 }  // namespace eagerpipe

@@ -259,7 +259,7 @@ class Repair {
     // A planned move starts below kMaxTargetUsedFraction, so it needs a higher limit to be cancelled at. A large entry
     // can block it below that limit.
     return holders.size() > 1 && !was_complete(holders.back()) &&
-           (view_.get_used_fraction(holders.back().shard) >= (holders.size() > 2 ? 1 : kMaxTargetUsedFraction) ||
+           (view_.get_report(holders.back().shard).used_fraction >= (holders.size() > 2 ? 1 : kMaxTargetUsedFraction) ||
             blocked_backfills_.contains({id, holders.back().shard}));
   }
 
@@ -381,14 +381,11 @@ class Repair {
     }
   }
 
-  /// A failed follower stays if nothing can replace it; no entry commits without it then. A complete one that still
-  /// replicates leaves as in a planned move.
+  /// A failed follower stays if nothing can replace it; no entry commits without it then.
   void replace_followers(PartitionId id, PartitionInfo& partition) {
     Holders holders = {partition.holders.front()};
     for (const Holder& holder : std::span(partition.holders).subspan(1)) {
-      if (view_.can_follow(holder, holders[0]) ||
-          (holders.size() == 1 && is_complete(holder) && view_.is_live(holder) &&
-           view_.observations[holder.shard.node].still_replicates)) {
+      if (view_.can_follow(holder, holders[0])) {
         holders.push_back(holder);
       }
     }
@@ -398,7 +395,7 @@ class Repair {
     if (is_backfill_target_full(id, holders)) {
       replace_full_target(id, partition, holders);
     }
-    if (holders.size() == 1 || (holders.size() == 2 && !view_.is_healthy(holders[1]))) {
+    if (holders.size() == 1) {
       add_backup(holders);
     }
     if (holders.size() > 1) {
@@ -415,9 +412,10 @@ class Repair {
     }
     for (const RetiredHolder& retired : partition.retired_holders) {
       const ShardId shard = retired.shard;
-      if (view_.is_eligible(shard.node) && shard.index < view_.nodes[shard.node].shards.size() &&
-          view_.get_used_fraction(shard) <
-              std::min(view_.get_used_fraction(holders.back().shard) - kMinSpaceGain, kMaxBackfillFraction) &&
+      if (view_.is_eligible(shard.node) && !view_.is_pair_stalled(holders[0].shard.node, shard.node) &&
+          shard.index < view_.nodes[shard.node].shards.size() &&
+          view_.get_report(shard).used_fraction <
+              std::min(view_.get_report(holders.back().shard).used_fraction - kMinSpaceGain, kMaxBackfillFraction) &&
           std::ranges::none_of(
               holders, [&](const Holder& holder) { return view_.is_same_host(holder.shard.node, shard.node); })) {
         holders.back() = view_.make_holder(shard, HolderState::kBackfilling);
@@ -425,7 +423,7 @@ class Repair {
       }
     }
     if (const auto size = blocked_sizes_.find(id);
-        size != blocked_sizes_.end() && view_.get_used_fraction(holders.back().shard) >= 1) {
+        size != blocked_sizes_.end() && view_.get_report(holders.back().shard).used_fraction >= 1) {
       const auto has_room = [&](ShardId shard) {
         return view_.predict_used_fraction(shard, added_bytes_[shard] + size->second) < 1;
       };
@@ -440,7 +438,7 @@ class Repair {
   std::optional<ShardId> choose_backup(const Holders& holders, absl::FunctionRef<bool(ShardId)> is_allowed) {
     const PartitionInfo without_backup{.holders = holders};
     get_layout().add(without_backup, load_);
-    const std::optional<ShardId> shard = get_layout().choose_backup(holders, load_, is_allowed);
+    const std::optional<ShardId> shard = get_layout().choose_backup(holders, is_allowed);
     get_layout().remove(without_backup, load_);
     return shard;
   }
@@ -596,7 +594,7 @@ bool assign_partitions(const RoleView& view, std::vector<PartitionInfo>& partiti
   const StandbyPlanner standby_planner(view);
   for (const PartitionId id : ids) {
     PartitionInfo& partition = partitions[id];
-    const ShardId backup = layout.choose_backup(partition.holders, 1).value();
+    const ShardId backup = layout.choose_backup(partition.holders).value();
     layout.remove(partition, 1);
     partition.holders.push_back(view.make_holder(backup, HolderState::kComplete));
     standby_planner.update_standbys(partition, layout);

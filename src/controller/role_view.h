@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <limits>
+#include <cmath>
 #include <map>
 #include <set>
 #include <span>
@@ -18,22 +18,18 @@ struct NodeObservation {
   std::span<const LogReport> reports;
   /// It has answered since the latest failure in its role, so it did not fail together with that node.
   bool is_confirmed = false;
-  /// It runs, but its disk fails or its peers cannot replicate to it, or it has yet to show otherwise.
+  /// It runs, but its disk fails, or its peers or routes cannot reach it. It is replaced as if it were down.
   bool is_impaired = false;
-  /// The partitions are assigned, and none lists it.
-  bool has_no_copies = false;
+  /// It has recently failed or been slow, so it gets partitions only if no other node can take them.
+  bool is_avoided = false;
+  /// If it is slow, the most load that each of its shards keeps, in multiples of an equal share.
+  double max_level = INFINITY;
+  /// Of its slowest shard, over the last few seconds.
+  Duration mean_delay{};
   /// For how long its next heartbeat has been overdue.
   Duration heartbeat_delay{};
-  /// Of each of its shards: above 0, and at most 1.
-  double weight = 1;
-  /// It is impaired only because its role cannot serve there, so it may follow until its copies have moved.
-  bool still_replicates = false;
   /// Why routes cannot pass through it; usually empty.
   std::string link_error;
-  /// A sink that cannot reach it cannot reach others either, which explains its LogReport::role_error.
-  bool has_cut_off_peer = false;
-  /// A holder of the other role to which its path is very slow or down.
-  NodeId slow_peer = kNoNode;
 };
 
 inline bool is_complete(const Holder& holder) {
@@ -44,19 +40,11 @@ inline bool was_complete(const Holder& holder) {
   return holder.state != HolderState::kBackfilling;
 }
 
-/// The loads of a role's partitions, in multiples of their mean. All are 1 while the vectors are empty.
+/// The loads of a role's partitions, in multiples of their mean. All are 1 while `expected` is empty.
 struct RoleLoad {
   double get_expected(size_t partition) const { return expected.empty() ? 1 : expected[partition]; }
-  double get_recent(size_t partition) const { return recent.empty() ? 1 : recent[partition]; }
 
-  /// What placement plans with.
   std::vector<double> expected;
-  /// What the primaries have served in about the last second.
-  std::vector<double> recent;
-  /// The load of a partition without traffic. It is near 1 in a nearly idle role, and near 0 otherwise.
-  double idle_load = 0;
-  /// The payload rate of a load of 1.
-  double partition_bytes_per_s = 0;
 };
 
 inline const RoleLoad kUniformLoad;
@@ -64,9 +52,9 @@ inline const RoleLoad kUniformLoad;
 /// The lower identifier is first.
 using NodePair = std::pair<NodeId, NodeId>;
 
-/// Of the path between two nodes. The partitions of a slow pair get other backups by planned moves; a stalled pair
-/// could not commit during those, so its followers are retired.
-enum class PairState : uint8_t { kHealthy, kSlow, kStalled };
+/// In an overload, the links with the most demand wait for seconds and handshakes time out. A new backup would only add
+/// its backfill, so a fault within the role must last this long.
+inline constexpr Duration kOverloadStallDelay = 15s;
 
 /// The input of placement decisions for ingress or sink.
 struct RoleView {
@@ -77,7 +65,8 @@ struct RoleView {
   const RoleLoad* load = &kUniformLoad;
   /// Those whose delay is an outlier at present, or whose streams fall behind. They get no further load.
   std::set<ShardId> congested_shards;
-  std::map<NodePair, PairState> slow_pairs;
+  /// Those that cannot replicate to each other. They share no partition.
+  std::set<NodePair> stalled_pairs;
   /// Even the better shards have a standing delay.
   bool is_overloaded = false;
   /// The PartitionInfo::index_offset of a partition that starts from its disks now.
@@ -90,8 +79,6 @@ struct RoleView {
   std::set<PartitionId> backlogged_partitions;
   /// As ControllerSettings::holder_count.
   size_t holder_count = 3;
-  /// The partitions have standbys, so their holders avoid a slow one by themselves.
-  bool has_standbys = false;
   /// Whether the map takes over the holders' handovers now. Clients know them already, so they share few map versions.
   bool adopts_planned_changes = true;
   /// Whether moves for load start and end now. In a large cluster they share those versions too.
@@ -111,29 +98,38 @@ struct RoleView {
     return nodes[node].role == role && nodes[node].state == NodeState::kUp && !observations[node].is_impaired;
   }
 
-  double get_weight(ShardId shard) const { return observations[shard.node].weight; }
-
-  bool is_slow(ShardId shard) const { return get_weight(shard) < 1 || congested_shards.contains(shard); }
-
-  /// As LogReport::cpu_utilization; 0 without a report.
-  double get_cpu_utilization(ShardId shard) const {
-    const std::span<const LogReport> reports = observations[shard.node].reports;
-    return shard.index < reports.size() ? reports[shard.index].cpu_utilization : 0;
+  bool may_take_load(ShardId shard) const {
+    return is_eligible(shard.node) && !observations[shard.node].is_avoided && !congested_shards.contains(shard);
   }
 
-  /// Over the eligible shards; 1 if there is none, because it is a divisor.
-  double sum_weights() const {
-    double sum = 0;
+  /// The nodes of the role, in any state.
+  std::vector<NodeId> list_nodes() const {
+    std::vector<NodeId> ids;
     for (size_t node = 0; node < nodes.size(); ++node) {
-      sum += is_eligible(node) ? observations[node].weight * static_cast<double>(nodes[node].shards.size()) : 0;
+      if (nodes[node].role == role) {
+        ids.push_back(node);
+      }
     }
-    return sum > 0 ? sum : 1;
+    return ids;
   }
 
-  PairState get_pair_state(NodeId first, NodeId second) const {
-    const auto pair = slow_pairs.find(std::minmax(first, second));
-    return pair == slow_pairs.end() ? PairState::kHealthy : pair->second;
+  /// At least 1, because it is a divisor.
+  double count_eligible_shards() const {
+    size_t count = 0;
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      count += is_eligible(node) ? nodes[node].shards.size() : 0;
+    }
+    return static_cast<double>(std::max<size_t>(count, 1));
   }
+
+  /// An empty one if the shard has not reported.
+  const LogReport& get_report(ShardId shard) const {
+    static const LogReport kEmptyReport;
+    const std::span<const LogReport> reports = observations[shard.node].reports;
+    return shard.index < reports.size() ? reports[shard.index] : kEmptyReport;
+  }
+
+  bool is_pair_stalled(NodeId first, NodeId second) const { return stalled_pairs.contains(std::minmax(first, second)); }
 
   /// Whether the process that the map lists as `holder` runs.
   bool is_live(const Holder& holder) const {
@@ -146,23 +142,15 @@ struct RoleView {
   }
 
   bool can_follow(const Holder& follower, const Holder& primary) const {
-    return is_healthy(follower) && get_pair_state(primary.shard.node, follower.shard.node) != PairState::kStalled;
+    return is_healthy(follower) && !is_pair_stalled(primary.shard.node, follower.shard.node);
   }
 
-  /// As LogReport::used_fraction; 0 without a report.
-  double get_used_fraction(ShardId shard) const {
-    const std::span<const LogReport> reports = observations[shard.node].reports;
-    return shard.index < reports.size() ? reports[shard.index].used_fraction : 0;
-  }
-
-  /// The same after `added_bytes` more; infinite without a report.
+  /// LogReport::used_fraction after `added_bytes` more; infinite without a report.
   double predict_used_fraction(ShardId shard, int64_t added_bytes) const {
-    const std::span<const LogReport> reports = observations[shard.node].reports;
-    if (shard.index >= reports.size() || reports[shard.index].capacity_bytes == 0) {
-      return std::numeric_limits<double>::infinity();
-    }
-    const LogReport& report = reports[shard.index];
-    return report.used_fraction + static_cast<double>(added_bytes) / static_cast<double>(report.capacity_bytes);
+    const LogReport& report = get_report(shard);
+    return report.capacity_bytes == 0
+               ? INFINITY
+               : report.used_fraction + static_cast<double>(added_bytes) / static_cast<double>(report.capacity_bytes);
   }
 
   /// The sizes of the partitions that have a full holder.

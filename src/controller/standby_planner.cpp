@@ -42,8 +42,7 @@ bool StandbyPlanner::may_replace_standby(const PartitionInfo& partition, NodeId 
 
 bool StandbyPlanner::fits_holders(std::span<const Holder> holders, NodeId node) const {
   return std::ranges::none_of(holders, [&](const Holder& holder) {
-    return view_.is_same_host(holder.shard.node, node) ||
-           view_.get_pair_state(holder.shard.node, node) == PairState::kStalled ||
+    return view_.is_same_host(holder.shard.node, node) || view_.is_pair_stalled(holder.shard.node, node) ||
            (has_several_zones_ && view_.is_same_zone(holder.shard.node, node));
   });
 }

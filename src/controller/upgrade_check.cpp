@@ -14,7 +14,7 @@ bool has_upgrade_quorum(const ClusterMap& map, const Membership& membership) {
   const bool is_settled = membership.get_time_since_join() >= Membership::kSettlingTime;
   const auto is_reported = [&](const PartitionInfo& partition) {
     const auto find_answer = [&](const Holder& holder) {
-      return membership.find_queried_map(map.nodes[holder.shard.node].name);
+      return membership.get_maps().find_queried_map(map.nodes[holder.shard.node].name);
     };
     // A node without a map has a new disk, and a backfilling one may lack the stream.
     const auto is_witness = [&](const Holder& holder) {

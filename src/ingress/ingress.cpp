@@ -23,8 +23,6 @@ constexpr size_t kMaxPackCount = 512;
 constexpr double kMaxQuarantinesPerSecond = 1;
 /// For each shard of a stage. That is 32 at once, half of the default worker.max_sandbox_count.
 constexpr double kMaxPreventiveIsolationsPerSecond = 3.2;
-/// Several heartbeats.
-constexpr Duration kImpairmentReportTime = 1s;
 
 /// Of the nodes that are up, and at least 1.
 size_t count_shards(const ClusterMap& map, std::string_view role) {
@@ -174,14 +172,6 @@ size_t Ingress::count_held_partitions() const {
 
 bool Ingress::has_tombstone_space(const std::string& tenant) const {
   return tombstones_.has_space(tenant, [this] { return count_held_partitions(); });
-}
-
-void Ingress::report_unreachable_from_sink() {
-  impairment_end_time_ = context_.loop.get_time() + kImpairmentReportTime;
-}
-
-std::string Ingress::describe_impairment() const {
-  return context_.loop.get_time() < impairment_end_time_ ? "a sink node cannot reach it" : "";
 }
 
 PipelineUsage Ingress::get_pipeline_usage() const {

@@ -47,7 +47,6 @@ class Ingress final : public Role, LogHandler {
   ~Ingress() override;
 
   nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) override;
-  std::string describe_impairment() const override;
   Overload get_overload() const override { return admission_.get_overload(); }
   std::vector<PartitionId> list_backlogged_partitions() const override {
     return {backlogged_partitions_.begin(), backlogged_partitions_.end()};
@@ -75,8 +74,6 @@ class Ingress final : public Role, LogHandler {
   bool admit_preventive_isolation(const std::string& stage_role);
   /// The ingress shards of the cluster that can lead a partition; at least 1.
   size_t count_primary_shards() const;
-  /// No reroute avoids the path from a sink primary to this shard, so the partitions have to move.
-  void report_unreachable_from_sink();
 
   bool is_primary(PartitionId partition) const { return is_primary_[partition]; }
   StreamEpoch create_stream_epoch(PartitionId partition) { return {log_.get_epoch(partition), ++epoch_counter_}; }
@@ -207,7 +204,6 @@ class Ingress final : public Role, LogHandler {
   IngressSettings settings_;
   RoutingSettings routing_;
   IngressCounters counters_;
-  TimePoint impairment_end_time_;
   uint64_t epoch_counter_ = 0;
   uint64_t next_id_ = 0;
   uint64_t maintenance_count_ = 0;

@@ -43,9 +43,6 @@ void RouteController::handle_reset(const RouteReset& reset) {
     wait_for_sink(reset.cause == Cause::kSinkHasSpace);
     return;
   }
-  if (reset.cause == Cause::kIngressUnreachable) {
-    ingress_.report_unreachable_from_sink();
-  }
   const Action action = diagnose_reset(reset);
   problem_ = reset.message;
   add_suspect(reset.suspect);

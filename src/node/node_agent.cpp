@@ -86,8 +86,6 @@ class NodeAgent::ControllerLink : public LinkHandler {
       agent_.loop_.post([&agent = agent_] { agent.leave_controllers(); });
     } else if (type == kControllerIsStoppingType) {
       has_announced_stop_ = true;
-    } else if (type == StartProbe::kType) {
-      start_probe(decode<StartProbe>(body));
     } else if (type != kMapUpdateType && type != ValidateStage::kType && type != TenantShares::kType) {
       LinkHandler::on_message(type, body);
     } else if (const auto whole_body = assembler_.add_fragment(body); whole_body && type == ValidateStage::kType) {
@@ -110,20 +108,6 @@ class NodeAgent::ControllerLink : public LinkHandler {
         link_->send(StageValidationResult{id, std::move(error)});
       }
     });
-  }
-
-  void start_probe(const StartProbe& message) {
-    const ProbeHandler send_result = [this, id = message.id](ProbeResult result) {
-      agent_.loop_.post([this, answer = ProbeAnswer{id, std::move(result)}] {
-        if (is_connected_) {
-          link_->send(answer);
-        }
-      });
-    };
-    if (message.shard_index < agent_.shards_.size()) {
-      Shard* shard = agent_.shards_[message.shard_index];
-      shard->get_loop().post([shard, message, send_result] { shard->start_probe(message.request, send_result); });
-    }
   }
 
   void on_link_closed(const LinkError& error) override {

@@ -153,12 +153,6 @@ std::string Shard::validate_stage(const StageSpec& spec) const {
   }
 }
 
-void Shard::start_probe(const ProbeRequest& request, ProbeHandler handler) {
-  if (log_ != nullptr && context_) {
-    log_->start_probe(request, std::move(handler));
-  }
-}
-
 nlohmann::json Shard::get_status() {
   nlohmann::json ports = nlohmann::json::array();
   for (const PortStatus& port : transport_.get_port_statuses()) {

@@ -69,8 +69,6 @@ class Shard {
   void apply_tenant_shares(const std::vector<TenantShare>& shares);
   /// Creates and destroys a stage on this shard. Returns the cause of a failure, or an empty string.
   std::string validate_stage(const StageSpec& spec) const;
-  /// Does nothing without a running log.
-  void start_probe(const ProbeRequest& request, ProbeHandler handler);
   nlohmann::json get_status();
   /// Null if the role has not started or has no such request.
   nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments);

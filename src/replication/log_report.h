@@ -157,7 +157,7 @@ struct LogReport {
   std::vector<PartitionTerm> corrupt_copies;
   /// Why this shard's writes or reads fail or have stalled; empty if they work.
   std::string disk_error;
-  /// Why the role cannot serve its partitions on this node, apart from the disk; usually empty.
+  /// As Role::describe_impairment.
   std::string role_error;
   /// The payload rates that are not zero, of the partitions of which this shard is the primary.
   std::vector<PartitionLoad> partition_loads;

@@ -8,9 +8,9 @@
 #include "replication/copy_dropper.h"
 #include "replication/copy_history.h"
 #include "replication/election.h"
-#include "replication/probe.h"
 #include "replication/release_set.h"
 #include "replication/write_delay_meter.h"
+#include "routing/link_cache.h"
 
 namespace eagerpipe {
 namespace {
@@ -83,7 +83,8 @@ class MappedLogShard final : public LogShard {
     store_.set_progress_handler([this] { handle_disk_progress(); });
     context.transport.register_service(Service::kReplication,
                                        [this](std::unique_ptr<Link> link) { follower_->accept_link(std::move(link)); });
-    probe_responder_.emplace(context.transport);
+    path_tests_.emplace(
+        context, Service::kMap, [] {}, [](ShardId /*shard*/, MessageType /*type*/, ByteView /*body*/) {});
     subscription_.emplace(context.map, [this] { apply_map(); });
     tick_timer_.start_periodic(replication::kTickInterval);
     apply_map();
@@ -118,17 +119,17 @@ class MappedLogShard final : public LogShard {
       add_copy_to_report(partition, report);
     }
     primary_->add_to_report(report);
+    for (const FollowerDelay& follower : report.follower_delays) {
+      if (follower.delay >= kLoadControl.min_hop_timeout) {
+        path_tests_->request_link(follower.shard);
+      }
+    }
     election_->add_to_report(report);
     report.write_delay = write_meter_.get_delay();
     report.last_write_duration = write_meter_.get_last_duration();
     report.capacity_bytes = get_capacity_bytes();
     report.used_fraction = static_cast<double>(get_used_bytes()) / static_cast<double>(get_capacity_bytes());
     return report;
-  }
-
-  void start_probe(ProbeRequest request, ProbeHandler handler) override {
-    probes_.remove_if([](const replication::Probe& probe) { return probe.is_done(); });
-    probes_.emplace_back(*context_, store_, std::move(request), std::move(handler));
   }
 
   nlohmann::json get_status() const override {
@@ -371,7 +372,6 @@ class MappedLogShard final : public LogShard {
       primary_->handle_disk_progress();
     }
     steps_.retry_blocked_steps();
-    std::ranges::for_each(probes_, &replication::Probe::handle_disk_progress);
   }
 
   void run_tick() {
@@ -490,10 +490,11 @@ class MappedLogShard final : public LogShard {
   std::optional<replication::Follower> follower_;
   std::optional<replication::Election> election_;
   std::optional<replication::CopyDropper> dropper_;
-  std::optional<replication::ProbeResponder> probe_responder_;
+  /// Links to the followers that have stalled. One that cannot connect is reported until it can, also after the
+  /// controller has separated the two nodes.
+  mutable std::optional<LinkCache> path_tests_;
   std::optional<MapView::Subscription> subscription_;
 
-  std::list<replication::Probe> probes_;
   Timer tick_timer_;
 };
 

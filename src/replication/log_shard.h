@@ -7,7 +7,6 @@
 
 #include "base/settings.h"
 #include "replication/log_report.h"
-#include "replication/probe_request.h"
 #include "replication/replicated_log.h"
 #include "routing/role.h"
 #include "routing/routing_settings.h"
@@ -56,8 +55,6 @@ class LogShard : public ReplicatedLog {
   virtual void visit_recovered_entries(const std::function<void(const EntryView&, bool)>& visitor) const = 0;
   /// For the next heartbeat. Needs `start`.
   virtual LogReport get_report() const = 0;
-  /// Needs `start`.
-  virtual void start_probe(ProbeRequest request, ProbeHandler handler) = 0;
   /// Space, counters and partition counts. Needs `start`.
   virtual nlohmann::json get_status() const = 0;
   /// For erasure, which concerns all copies alike.

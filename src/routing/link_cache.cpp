@@ -17,6 +17,10 @@ constexpr Duration kProgressInterval = kLoadControl.heartbeat_interval;
 constexpr Duration kMaxPathDelay = 2 * kLoadControl.min_hop_timeout;
 /// A path that has recovered is unlisted before the controller would act on it.
 constexpr Duration kMaxSlowTime = kLoadControl.ejection_time + 2 * kProgressInterval;
+/// A slow path that has lost its routes gets this much filler per kProgressInterval, which is 400 kb/s.
+constexpr size_t kFillerBytes = 10'000;
+/// No service has a control message of this type.
+constexpr MessageType kFillerType = 255;
 
 }  // namespace
 
@@ -37,7 +41,7 @@ class LinkCache::Peer final : public LinkHandler {
   /// Whether the link was requested or had a channel since the previous call.
   bool take_usage() {
     const bool has_channels = link_ != nullptr && link_->get_sender_count() > 0;
-    return std::exchange(is_used_, has_channels) || has_channels || is_unreachable_;
+    return std::exchange(is_used_, has_channels) || has_channels || is_unreachable_ || is_slow_;
   }
 
   /// A link on a very slow path times out and connects again, and its delay then grows from zero. Neither is progress.
@@ -52,6 +56,9 @@ class LinkCache::Peer final : public LinkHandler {
       slow_time_ -= std::min(slow_time_, kProgressInterval);
     }
     update_slow_listing();
+    if (is_slow_ && is_connected_ && path_delay_ == 0s && link_->get_sender_count() == 0) {
+      link_->send_message(kFillerType, Bytes(kFillerBytes));
+    }
   }
 
   Link* request_link() {
@@ -196,6 +203,9 @@ class AcceptedLinks::Entry final : public LinkHandler {
 
  private:
   void on_message(MessageType type, ByteView body) override {
+    if (type == kFillerType && owner_.handlers_.map_publisher == nullptr) {
+      return;
+    }
     if (MapPublisher* publisher = owner_.handlers_.map_publisher;
         publisher != nullptr && type == FollowPartitions::kType) {
       return follow_partitions(*publisher, decode<FollowPartitions>(body));

@@ -11,7 +11,7 @@ namespace eagerpipe {
 /// One service's outgoing links to other shards. A link opens on demand, reopens with a backoff, and is dropped when
 /// the map says that its peer has stopped, or when it has had no channel and no request for 10 to 20 s. One that keeps
 /// failing is listed in ShardContext::unreachable_nodes, and is retried without demand until it connects.
-/// One whose path is very slow is listed in ShardContext::slow_nodes.
+/// One whose path is very slow is listed in ShardContext::slow_nodes, and gets filler until the path carries that.
 class LinkCache {
  public:
   using MessageHandler = std::function<void(ShardId, MessageType, ByteView)>;

@@ -88,6 +88,7 @@ struct MapDelta {
   VectorDelta<PipelineSpec> pipelines;
   VectorDelta<ConsumerInfo> consumers;
   VectorDelta<std::string> revoked_credential_ids;
+  /// State of the leader, which releases up to 0.3.0 have stored. Nothing reads it.
   Bytes attachment;
   /// False in an update of a version before 0.3.0, which lacks the fields below.
   bool has_lineage = false;
@@ -244,14 +245,12 @@ Bytes encode_map_changes(uint64_t base_version, const MapChanges& changes, const
 
 }  // namespace
 
-Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const PeerIdentity& audience,
-                        const Bytes& attachment) {
+Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const PeerIdentity& audience) {
   MapDelta fields = create_delta(base.version, map);
   fields.nodes = {base.nodes, map.nodes};
   fields.ingress_partitions = {base.ingress_partitions, map.ingress_partitions};
   fields.sink_partitions = {base.sink_partitions, map.sink_partitions};
   fields.consumers = {list_visible_consumers(base, audience), list_visible_consumers(map, audience)};
-  fields.attachment = attachment;
   if (audience.kind == CredentialKind::kNode) {
     fields.pipelines = {base.pipelines, map.pipelines};
     fields.revoked_credential_ids = create_sorted_delta(base.revoked_credential_ids, map.revoked_credential_ids);
@@ -264,10 +263,6 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const Pee
 
 size_t get_map_content_size(ByteView update) {
   return decode<uint32_t>(update.subspan(1));
-}
-
-Bytes decode_map_attachment(ByteView update) {
-  return decode_delta(update).attachment;
 }
 
 std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update) {

@@ -17,13 +17,10 @@ inline constexpr size_t kMaxMapContentBytes = 256U << 20;
 
 /// Returns the versioned, compressed difference from `base` to `map`. With an empty `base` it is a snapshot.
 /// An `audience` that is no node gets only the consumers that it may see, no revocations, and no pipelines, whose rules
-/// and models are the operator's. `attachment` follows the map's fields, where only decode_map_attachment reads it.
-Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const PeerIdentity& audience = kNodeAudience,
-                        const Bytes& attachment = {});
+/// and models are the operator's.
+Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const PeerIdentity& audience = kNodeAudience);
 /// The size of a result of encode_map_update before its compression.
 size_t get_map_content_size(ByteView update);
-/// Empty if `update` has no attachment. Throws FormatError if `update` is damaged.
-Bytes decode_map_attachment(ByteView update);
 /// Throws FormatError if `update` is damaged, or is a delta from another version than that of `base`.
 std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update);
 /// The same, but returns null if `update` yields no higher version than that of `base`.

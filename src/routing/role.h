@@ -54,7 +54,7 @@ class Role {
 
   /// Answers an administrative request, such as "status". Returns null if the role has no such request.
   virtual nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) = 0;
-  /// Why the controller should move this node's partitions to other nodes; usually empty.
+  /// Why the role cannot work on this node, as a predicate that follows the node's name; usually empty.
   virtual std::string describe_impairment() const { return {}; }
   virtual Overload get_overload() const { return Overload::kNone; }
   /// Empty except for ingress.

@@ -169,7 +169,6 @@ enum class Service : uint8_t {
   kFeedback = 5,
   kReplication = 6,
   kControl = 7,
-  kProbe = 8,
   kLocator = 9,
   kArchive = 10,
   /// Its small output waits for up to a tick, unless a channel expedites it.

@@ -17,9 +17,9 @@ TEST(CredentialsTest, EachKindUsesOnlyItsServices) {
       {kAuthority.issue(CredentialKind::kTap, "acme"), {kMap, kTap}},
       {kAuthority.issue(CredentialKind::kConsumer, "acme"), {kMap, kConsumer}},
       {kAuthority.issue(CredentialKind::kAdmin, ""), {kMap, kTap, kConsumer}},
-      {kAuthority.sign_node_credential(), {kMap, kRoute, kFeedback, kReplication, kControl, kProbe}}};
+      {kAuthority.sign_node_credential(), {kMap, kRoute, kFeedback, kReplication, kControl}}};
   for (const auto& [credential, services] : cases) {
-    for (const Service service : {kMap, kTap, kConsumer, kRoute, kFeedback, kReplication, kControl, kProbe}) {
+    for (const Service service : {kMap, kTap, kConsumer, kRoute, kFeedback, kReplication, kControl}) {
       if (services.contains(service)) {
         EXPECT_NO_THROW(kAuthority.authorize(service, credential, {}));
       } else {

@@ -1,7 +1,6 @@
 #include "controller/holder_health.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/controller/role_fixture.h"
 
@@ -11,14 +10,11 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-/// Each node is the primary of 10 partitions with 1 MB/s each, and replicates to every other node without delay.
+/// Each node is the primary of 10 partitions, and replicates to every other node without delay.
 class HolderHealthTest : public RoleFixture {
  protected:
-  HolderHealthTest() { holder_count = 2; }
-
   void start_role(size_t node_count) {
     start(node_count, 10 * node_count);
-    load.partition_bytes_per_s = 1e6;
     for (size_t primary = 0; primary < node_count; ++primary) {
       for (size_t follower = 0; follower < node_count; ++follower) {
         if (primary != follower) {
@@ -41,94 +37,140 @@ class HolderHealthTest : public RoleFixture {
     }
   }
 
-  void set_served_share(NodeId node, double share) {
-    load.recent.resize(partitions.size(), 1);
+  void set_load(NodeId node, double level) {
+    load.expected.resize(partitions.size(), 1);
     for (size_t id = 0; id < partitions.size(); ++id) {
-      load.recent[id] = partitions[id].lists_copy({node, 0}) ? share : load.recent[id];
+      const bool is_held = std::ranges::count(partitions[id].holders, ShardId{node, 0}, &Holder::shard) > 0;
+      load.expected[id] = is_held ? level : load.expected[id];
     }
   }
 
   /// Returns the view of the last update.
   RoleView run_for(Duration duration) {
-    const ProbeStarter start_probe = [this](ShardId shard, const ProbeRequest& /*request*/) {
-      ++probe_count;
-      const double bytes_per_s = spare_rates.contains(shard.node) ? spare_rates.at(shard.node) : 1e9;
-      return std::make_shared<std::optional<ProbeResult>>(ProbeResult{bytes_per_s, "it is slow"});
-    };
     for (const Duration end_time = now + duration;; now += 50ms) {
       RoleView view = make_view();
-      view.observations[0].has_no_copies = now > 0s;
-      health.update(view, partitions, now, start_probe);
+      view.observations[1].link_error = link_error;
+      health.update(view, partitions, now);
       if (now >= end_time) {
         return view;
       }
     }
   }
 
-  std::vector<NodeId> list_impaired_nodes_after(Duration duration) {
+  std::vector<NodeId> list_nodes_after(Duration duration, bool NodeObservation::*property) {
     const RoleView view = run_for(duration);
-    std::vector<NodeId> impaired;
-    for (size_t node = 0; node < nodes.size(); ++node) {
-      if (view.observations[node].is_impaired) {
-        impaired.push_back(node);
-      }
-    }
-    return impaired;
+    std::vector<NodeId> ids = view.list_nodes();
+    std::erase_if(ids, [&](NodeId node) { return !(view.observations[node].*property); });
+    return ids;
   }
 
-  /// Node 0 of three is a spare for over 20 s more.
-  void start_role_with_spare() {
-    start_role(3);
-    for (int failure_count = 0; failure_count < 3; ++failure_count) {
-      stop_node(0);
-      run_for(1s);
-      nodes[0].state = NodeState::kUp;
-      run_for(1s);
-    }
-    ASSERT_THAT(list_impaired_nodes_after(15s), ElementsAre(0));
+  std::vector<NodeId> list_impaired_nodes_after(Duration duration) {
+    return list_nodes_after(duration, &NodeObservation::is_impaired);
+  }
+
+  std::vector<NodeId> list_avoided_nodes_after(Duration duration) {
+    return list_nodes_after(duration, &NodeObservation::is_avoided);
+  }
+
+  void pause_node(NodeId node) {
+    run_for(0s);
+    stop_node(node);
+    run_for(1s);
+    nodes[node].state = NodeState::kUp;
   }
 
   HolderHealth health;
-  /// What the probes of a node measure, if it is limited.
-  std::map<NodeId, double> spare_rates;
-  int probe_count = 0;
+  /// Of node 1.
+  std::string link_error;
   Duration now{};
 };
 
-TEST_F(HolderHealthTest, WeightFallsBelowTheServedShareAndRisesWithoutAProbe) {
+TEST_F(HolderHealthTest, SlowNodeKeepsLessThanItCarriesAndGetsTrialsEverMoreRarely) {
   start_role(3);
-  set_link_delay(1, 60ms);
-  set_served_share(1, 0.5);
-  ASSERT_EQ(run_for(14s).sum_weights(), 3);
-  const RoleView view = run_for(1s);
-  EXPECT_DOUBLE_EQ(view.get_weight({1, 0}), 0.4);
-  EXPECT_DOUBLE_EQ(view.sum_weights(), 2.4);
-  EXPECT_THAT(view.congested_shards, ElementsAre(ShardId{1, 0}));
-  set_link_delay(1, 1ms);
-  probe_count = 0;
-  EXPECT_DOUBLE_EQ(run_for(25s).get_weight({1, 0}), 0.4);
-  EXPECT_DOUBLE_EQ(run_for(10s).get_weight({1, 0}), 0.65);
-  EXPECT_EQ(run_for(20s).sum_weights(), 3);
-  EXPECT_EQ(probe_count, 0);
+  set_load(1, 0.5);
+  for (const Duration exclusion : {30s, 60s}) {
+    set_link_delay(1, 60ms);
+    ASSERT_THAT(list_avoided_nodes_after(5500ms), IsEmpty());
+    const RoleView view = run_for(1s);
+    EXPECT_DOUBLE_EQ(view.observations[1].max_level, 0.4);
+    EXPECT_THAT(view.congested_shards, ElementsAre(ShardId{1, 0}));
+    set_link_delay(1, 1ms);
+    EXPECT_THAT(list_avoided_nodes_after(exclusion - 1s), ElementsAre(1));
+    EXPECT_THAT(list_avoided_nodes_after(1s), IsEmpty());
+  }
 }
 
-TEST_F(HolderHealthTest, LateStreamsLeaveTheHoldersTimeForAHandover) {
-  holder_count = 3;
+TEST_F(HolderHealthTest, LateStreamsShowASlowNodeDespiteItsShortQueue) {
   start_role(8);
   set_link_delay(1, 30ms);
   reports[1][0].partition_loads = {{.bytes_per_s = 1'000'000, .lag = PartitionLag::kReplication}};
-  EXPECT_EQ(run_for(2500ms).sum_weights(), 8);
-  EXPECT_LT(run_for(1s).get_weight({1, 0}), 1);
+  EXPECT_THAT(list_avoided_nodes_after(1500ms), ElementsAre(1));
 }
 
-TEST_F(HolderHealthTest, SlowWritesForATenthOfTheTimeLowerNoWeight) {
+TEST_F(HolderHealthTest, IgnoresSlowWritesForATenthOfTheTime) {
   start_role(8);
   for (int episode = 0; episode < 10; ++episode) {
     reports[1][0].write_delay = 80ms;
-    ASSERT_EQ(run_for(5s).sum_weights(), 8);
+    ASSERT_THAT(list_avoided_nodes_after(5s), IsEmpty());
     reports[1][0].write_delay = 1ms;
     run_for(45s);
   }
+}
+
+TEST_F(HolderHealthTest, IgnoresABriefDelayAndAShardThatCarriesMoreThanItsShare) {
+  start_role(8);
+  set_link_delay(1, 500ms);
+  run_for(800ms);
+  set_link_delay(1, 1ms);
+  set_link_delay(2, 60ms);
+  set_load(2, 1.5);
+  EXPECT_THAT(list_avoided_nodes_after(10s), IsEmpty());
+}
+
+TEST_F(HolderHealthTest, ImpairsANodeWithLongWritesAlthoughItCarriesMoreThanItsShare) {
+  start_role(8);
+  reports[2][0].write_delay = 850ms;
+  set_load(2, 1.5);
+  EXPECT_THAT(list_impaired_nodes_after(2s), ElementsAre(2));
+}
+
+TEST_F(HolderHealthTest, AvoidsAtMostHalfOfTheNodes) {
+  start_role(10);
+  for (NodeId node = 0; node < 6; ++node) {
+    reports[node][0].write_delay = 100ms;
+  }
+  EXPECT_EQ(list_avoided_nodes_after(28s).size(), 5);
+}
+
+TEST_F(HolderHealthTest, NodeThatHasHandedItsPartitionsOverIsAvoidedForHalfAMinute) {
+  start_role(12);
+  const PartitionInfo& partition = partitions[0];
+  LogReport& report = reports[partition.holders[1].shard.node][0];
+  report.leadership_changes = {{0, partition.epoch + 1, partition.holders[0].shard, true}};
+  run_for(1s);
+  report.leadership_changes.clear();
+  EXPECT_THAT(list_avoided_nodes_after(29s), ElementsAre(partition.holders[0].shard.node));
+  EXPECT_THAT(list_avoided_nodes_after(2s), IsEmpty());
+}
+
+TEST_F(HolderHealthTest, NodeThatWasSilentIsAvoidedOnlyWhileItsRoleCanDoWithoutIt) {
+  start_role(3);
+  pause_node(0);
+  ASSERT_THAT(list_avoided_nodes_after(1s), ElementsAre(0));
+  nodes[2].state = NodeState::kDraining;
+  EXPECT_THAT(list_avoided_nodes_after(0s), IsEmpty());
+  nodes[2].state = NodeState::kUp;
+  reports[1][0].overload = Overload::kDownstream;
+  EXPECT_THAT(list_avoided_nodes_after(1s), ElementsAre(0));
+  reports[1][0].overload = Overload::kIngress;
+  EXPECT_THAT(list_avoided_nodes_after(200ms), IsEmpty());
+}
+
+TEST_F(HolderHealthTest, SlowNodeIsAvoidedInPlaceOfOneThatWasSilent) {
+  start_role(3);
+  pause_node(0);
+  reports[1][0].write_delay = 250ms;
+  EXPECT_THAT(list_avoided_nodes_after(3s), ElementsAre(1));
 }
 
 TEST_F(HolderHealthTest, ImpairmentDoesNotClaimThatARecoveredDiskFails) {
@@ -140,89 +182,33 @@ TEST_F(HolderHealthTest, ImpairmentDoesNotClaimThatARecoveredDiskFails) {
   EXPECT_EQ(health.describe_impairment(0), "its disk had an error: no space");
 }
 
-TEST_F(HolderHealthTest, IgnoresABriefDelayAndAShardThatServesMoreThanItsShare) {
-  start_role(8);
-  set_link_delay(1, 500ms);
-  run_for(800ms);
-  set_link_delay(1, 1ms);
-  set_link_delay(2, 60ms);
-  set_served_share(2, 1.5);
-  const RoleView view = run_for(10s);
-  EXPECT_EQ(view.sum_weights(), 8);
-  EXPECT_THAT(view.slow_pairs, IsEmpty());
-}
-
-TEST_F(HolderHealthTest, LowersManyWeightsAtOnceButImpairsAtMostHalfOfTheNodes) {
-  start_role(10);
-  for (NodeId node = 0; node < 6; ++node) {
-    reports[node][0].write_delay = 100ms;
-    spare_rates[node] = 1;
-  }
-  const RoleView view = run_for(28s);
-  EXPECT_EQ(std::ranges::count_if(view.observations, &NodeObservation::is_impaired), 5);
-  EXPECT_NEAR(view.sum_weights(), 4, 0.1);
-}
-
-TEST_F(HolderHealthTest, SpareReplacesASlowNodeBeforeItsExclusionEnds) {
-  start_role_with_spare();
-  reports[1][0].write_delay = 400ms;
-  EXPECT_THAT(list_impaired_nodes_after(3s), ElementsAre(1));
-}
-
-TEST_F(HolderHealthTest, SpareReturnsWhenTheOtherTwoNodesCannotReplicate) {
-  start_role_with_spare();
-  set_link_delay(1, 2s, 2);
-  EXPECT_FALSE(run_for(1s).observations[0].is_impaired);
-}
-
-TEST_F(HolderHealthTest, DrainDoesNotReturnASlowSpare) {
-  start_role_with_spare();
-  spare_rates[0] = 1e6;
-  nodes[2].state = NodeState::kDraining;
-  EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre(0));
-  EXPECT_THAT(list_impaired_nodes_after(10s), ElementsAre(0));
-}
-
-using HolderHealthKnownIssue = HolderHealthTest;
-
-// The saturated peer limits the probe, which still exceeds the 20 MB/s that each of the three nodes has served.
-TEST_F(HolderHealthKnownIssue, HealthySpareReturnsWhenADrainLeavesOneOtherNode) {
-  start_role_with_spare();
-  spare_rates[0] = 21e6;
-  nodes[2].state = NodeState::kDraining;
-  const std::vector<NodeId> impaired_nodes = list_impaired_nodes_after(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(impaired_nodes, IsEmpty()), "impaired_nodes");
-}
-
 TEST_F(HolderHealthTest, DrainDoesNotReturnANodeWhoseDiskFails) {
   start_role(3);
   reports[0][0].disk_error = "no space";
   ASSERT_THAT(list_impaired_nodes_after(0s), ElementsAre(0));
   nodes[2].state = NodeState::kDraining;
-  for (int update_count = 0; update_count < 4; ++update_count) {
-    EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre(0));
-  }
+  EXPECT_THAT(list_impaired_nodes_after(500s), ElementsAre(0));
 }
 
-TEST_F(HolderHealthTest, ImpairsNoNodeWhenEachIsAnOutlierInTurn) {
+TEST_F(HolderHealthTest, BlamesNoNodeWhenEachIsAnOutlierInTurn) {
   start_role(3);
-  spare_rates = {{0, 1}, {1, 1}, {2, 1}};
   for (int turn = 0; turn < 30; ++turn) {
     set_link_delay(turn % 3, 60ms);
-    ASSERT_THAT(list_impaired_nodes_after(1s), IsEmpty());
+    ASSERT_THAT(list_avoided_nodes_after(1s), IsEmpty());
     set_link_delay(turn % 3, 0s);
   }
-  EXPECT_GE(run_for(0s).sum_weights(), 1 + 2 * kLoadControl.holder_utilization);
 }
 
-TEST_F(HolderHealthTest, BlamesNoNodeForADelayOfTheWholeRole) {
+TEST_F(HolderHealthTest, BlamesNoNodeOrPairForADelayOfTheWholeRole) {
   start_role(6);
   for (NodeId node = 0; node < 6; ++node) {
     set_link_delay(node, 2s + node * 200ms);
   }
   const RoleView view = run_for(10s);
   EXPECT_TRUE(view.is_overloaded);
-  EXPECT_EQ(view.sum_weights(), 6);
+  EXPECT_THAT(view.stalled_pairs, IsEmpty());
+  EXPECT_THAT(list_avoided_nodes_after(0s), IsEmpty());
+  EXPECT_THAT(list_impaired_nodes_after(0s), IsEmpty());
 }
 
 TEST_F(HolderHealthTest, BlamesNoNodeWhileTheDelayOfTheOthersFluctuates) {
@@ -232,7 +218,7 @@ TEST_F(HolderHealthTest, BlamesNoNodeWhileTheDelayOfTheOthersFluctuates) {
       for (NodeId node = 0; node < 6; ++node) {
         reports[node][0].write_delay = node == 1 ? 400ms : delay;
       }
-      ASSERT_EQ(run_for(duration).sum_weights(), 6);
+      ASSERT_THAT(list_avoided_nodes_after(duration), IsEmpty());
     }
   }
 }
@@ -251,97 +237,35 @@ TEST_F(HolderHealthTest, BlamesTwoSlowNodesOfFourAndNotTheirPeers) {
   EXPECT_THAT(list_impaired_nodes_after(100ms), ElementsAre(1, 2));
 }
 
-TEST_F(HolderHealthTest, SeparatesASlowPairUntilItsPathPassesAProbe) {
+TEST_F(HolderHealthTest, SeparatesAStalledPairUntilItsNextTrial) {
   start_role(4);
-  set_link_delay(1, 100ms, 2);
-  ASSERT_THAT(run_for(60s).slow_pairs, IsEmpty());
   set_link_delay(1, 300ms, 2);
-  const RoleView view = run_for(6s);
-  EXPECT_EQ(view.sum_weights(), 4);
-  EXPECT_THAT(view.slow_pairs, ElementsAre(std::pair(NodePair(1, 2), PairState::kSlow)));
-  set_link_delay(1, 2s, 2);
-  EXPECT_EQ(run_for(0s).get_pair_state(2, 1), PairState::kStalled);
+  ASSERT_THAT(run_for(60s).stalled_pairs, IsEmpty());
+  set_link_delay(1, 4s, 2);
+  EXPECT_THAT(run_for(0s).stalled_pairs, ElementsAre(NodePair(1, 2)));
+  EXPECT_THAT(list_impaired_nodes_after(0s), IsEmpty());
   set_link_delay(1, 0s, 2);
-  spare_rates[1] = spare_rates[2] = 0;
-  EXPECT_EQ(run_for(60s).get_pair_state(2, 1), PairState::kStalled);
-  spare_rates.clear();
-  EXPECT_THAT(run_for(6s).slow_pairs, IsEmpty());
+  EXPECT_THAT(run_for(9s).stalled_pairs, ElementsAre(NodePair(1, 2)));
+  EXPECT_THAT(run_for(2s).stalled_pairs, IsEmpty());
 }
 
-TEST_F(HolderHealthTest, NodeWithARoleErrorReplicatesUntilItDelaysAPrimary) {
+TEST_F(HolderHealthTest, ImpairsOneOfThreeNodesAtMostAndLongerWhenTheFaultRecurs) {
   start_role(3);
-  reports[1][0].role_error = "it cannot reach a sink";
-  EXPECT_TRUE(run_for(1s).observations[1].still_replicates);
-  set_link_delay(1, 1s, 0);
-  EXPECT_FALSE(run_for(1s).observations[1].still_replicates);
-  set_link_delay(1, 0s);
-  EXPECT_FALSE(run_for(1s).observations[1].still_replicates);
-  EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre(1));
-}
-
-TEST_F(HolderHealthTest, ExcludesOneOfThreeNodesAtMostAndLongerWhenTheFaultRecurs) {
-  start_role(3);
-  reports[0][0].role_error = reports[1][0].disk_error = "a fault";
-  EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre(0));
-  EXPECT_THAT(list_impaired_nodes_after(11s), ElementsAre(0));
-  reports[0][0] = reports[1][0] = {};
-  EXPECT_THAT(list_impaired_nodes_after(18s), ElementsAre(0));
-  EXPECT_THAT(list_impaired_nodes_after(2s), ElementsAre());
-}
-
-TEST_F(HolderHealthTest, KeepsNodeThatFailsItsProbesUntilAnotherNodeStops) {
-  start_role(3);
-  reports[0][0].disk_error = "no space";
-  run_for(1s);
-  reports[0][0] = {};
-  spare_rates[0] = 1e6;
-  for (int count = 0; count < 500; ++count) {
-    ASSERT_THAT(list_impaired_nodes_after(1s), ElementsAre(0));
+  for (const Duration exclusion : {10s, 20s}) {
+    reports[0][0].disk_error = link_error = "a fault";
+    EXPECT_THAT(list_impaired_nodes_after(1s), ElementsAre(0));
+    reports[0][0].disk_error = link_error = "";
+    EXPECT_THAT(list_impaired_nodes_after(exclusion - 2s), ElementsAre(0));
+    EXPECT_THAT(list_impaired_nodes_after(2s), IsEmpty());
   }
-  EXPECT_EQ(health.describe_impairment(0), "a probe shows that it is slow");
-  stop_node(0);
-  run_for(1s);
-  nodes[0].state = NodeState::kUp;
-  nodes[1].state = NodeState::kDraining;
-  EXPECT_THAT(list_impaired_nodes_after(1s), ElementsAre(0));
-  stop_node(1);
-  EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre());
 }
 
-TEST_F(HolderHealthTest, SecondFailureEndsAnImpairmentBeforeItsFirstProbe) {
+TEST_F(HolderHealthTest, SecondFailureEndsAnImpairment) {
   start_role(3);
-  reports[0][0].role_error = "a fault";
-  EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre(0));
-  stop_node(1);
-  EXPECT_THAT(list_impaired_nodes_after(1s), ElementsAre());
-}
-
-TEST_F(HolderHealthTest, ImpairsANodeWithLongWritesAlthoughItServesMoreThanItsShare) {
-  start_role(8);
-  reports[2][0].write_delay = 850ms;
-  set_served_share(2, 1.5);
-  EXPECT_THAT(list_impaired_nodes_after(2s), ElementsAre(2));
-}
-
-TEST_F(HolderHealthTest, ShortDelayLowersAWeightButImpairsNoNode) {
-  start_role(8);
-  reports[2][0].write_delay = 40ms;
-  const RoleView view = run_for(70s);
-  EXPECT_FALSE(view.observations[2].is_impaired);
-  EXPECT_LT(view.get_weight({2, 0}), kLoadControl.min_holder_weight);
-  reports[2][0].write_delay = 400ms;
-  EXPECT_THAT(list_impaired_nodes_after(2s), ElementsAre(2));
-}
-
-TEST_F(HolderHealthTest, SpareReturnsWhenAnotherNodeRefusesInputForLackOfItsOwnCapacity) {
-  start_role(3);
+  link_error = "a fault";
+  EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre(1));
   stop_node(0);
-  run_for(1s);
-  nodes[0].state = NodeState::kUp;
-  reports[1][0].overload = Overload::kDownstream;
-  EXPECT_THAT(list_impaired_nodes_after(1s), ElementsAre(0));
-  reports[1][0].overload = Overload::kIngress;
-  EXPECT_THAT(list_impaired_nodes_after(200ms), IsEmpty());
+  EXPECT_THAT(list_impaired_nodes_after(0s), IsEmpty());
 }
 
 TEST_F(HolderHealthTest, ForgetsARemovedNode) {
@@ -351,18 +275,6 @@ TEST_F(HolderHealthTest, ForgetsARemovedNode) {
   nodes[0].state = NodeState::kRemoved;
   run_for(0s);
   EXPECT_EQ(health.describe_impairment(0), "");
-}
-
-TEST_F(HolderHealthTest, OverloadedRoleGetsFillerOnlyForALinkThatHasStalled) {
-  start_role(4);
-  for (NodeId node = 0; node < 4; ++node) {
-    set_link_delay(node, 300ms);
-  }
-  set_link_delay(1, 1500ms, 2);
-  run_for(10s);
-  EXPECT_EQ(probe_count, 0);
-  set_link_delay(1, 3s, 2);
-  EXPECT_EQ(run_for(2s).get_pair_state(1, 2), PairState::kStalled);
 }
 
 }  // namespace

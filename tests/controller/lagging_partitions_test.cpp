@@ -1,4 +1,4 @@
-// What the balancer does for a stream that lags, and beside holders that hand partitions over.
+// What the balancer does for a stream that lags.
 #include <gmock/gmock.h>
 
 #include "tests/controller/role_fixture.h"
@@ -94,22 +94,16 @@ TEST_F(LaggingPartitionsTest, PartitionsMoveForLoadOnlyAfterTheirLongTransfers) 
   EXPECT_TRUE(std::ranges::any_of(report.partition_loads, has_moved));
 }
 
-TEST_F(LaggingPartitionsTest, ShardThatHasHandedItsPartitionsOverGetsNoneBackForHalfAMinute) {
-  start(8, 512);
-  run_until_stable();
-  for (size_t id = 0; id < partitions.size(); ++id) {
-    if (const Holders& holders = partitions[id].holders; holders[0].shard.node == 3) {
-      reports[holders[1].shard.node][0].leadership_changes.push_back(
-          {static_cast<PartitionId>(id), partitions[id].epoch + 1, holders[0].shard, true});
-    }
+TEST_F(LaggingPartitionsTest, NewStandbyIsTheNeighborWithTheShortestDelay) {
+  start_with_heavy_stream();
+  NodeId fastest_node = 0;
+  while (partitions[0].lists_copy({fastest_node, 0})) {
+    ++fastest_node;
   }
-  balance();
-  repair();
-  ASSERT_EQ(count_primaries()[3], 0);
-  run_for(29s, PartitionLag::kNone);
-  EXPECT_EQ(count_primaries()[3], 0);
-  run_for(20s, PartitionLag::kNone);
-  EXPECT_GT(count_primaries()[3], 50);
+  for (NodeId node = 0; node < 8; ++node) {
+    mean_delays[node] = node == fastest_node ? 2ms : 9ms;
+  }
+  EXPECT_EQ(run_for(5s, PartitionLag::kInput).at(0).back().shard.node, fastest_node);
 }
 
 }  // namespace

@@ -38,7 +38,7 @@ TEST_F(PartitionBalancerTest, MovesOnlyThePartitionsWithoutABacklog) {
 
 TEST_F(PartitionBalancerTest, BackloggedPartitionsLeaveASlowNode) {
   mark_backlogged(60);
-  weights[0] = 0.4;
+  max_levels[0] = 0.4;
   run_rounds();
   EXPECT_LT(count_primaries()[0], 12);
 }
@@ -98,7 +98,7 @@ TEST_F(MoveBudgetTest, LoadsThatNeverSettleMoveFewPartitions) {
 }
 
 TEST_F(MoveBudgetTest, MovesForLoadStartAndEndOnlyInPlanningRounds) {
-  weights[7] = 0.5;
+  max_levels[7] = 0.5;
   is_planning_round = false;
   const std::vector<PartitionInfo> before = partitions;
   run_for(2s);
@@ -133,7 +133,7 @@ TEST_F(MoveBudgetTest, SlowNodeIsEmptiedAlthoughTheBudgetIsSpent) {
     skew_loads(second / 2 % 2);
     run_for(1s);
   }
-  weights[7] = 0.01;
+  max_levels[7] = 0;
   run_for(10s);
   EXPECT_EQ(count_primaries()[7], 0);
 }

@@ -340,16 +340,6 @@ TEST_F(PartitionRepairTest, ListsAnImpairedHolderUntilTwoOthersAreComplete) {
   EXPECT_THAT(list_retired_nodes(), IsEmpty());
 }
 
-TEST_F(PartitionRepairTest, MovesAnImpairedHolderThatStillReplicates) {
-  impaired_nodes = replicating_nodes = {0};
-  repair();
-  EXPECT_THAT(list_holders(), ElementsAre(Pair(1, kComplete), Pair(0, kComplete), Pair(2, kBackfilling)));
-  EXPECT_FALSE(repair());
-  report_followers_synchronized();
-  repair();
-  EXPECT_THAT(list_holders(), ElementsAre(Pair(1, kComplete), Pair(2, kComplete)));
-}
-
 TEST_F(PartitionRepairTest, ReturnsToARetiredHolderIfTheNewBackupIsFull) {
   stop_node(1);
   repair();
@@ -396,7 +386,8 @@ TEST_F(PartitionRepairTest, MovesCopiesOffAFullShardIfTheyFitElsewhere) {
   reports[2][0] = {.used_fraction = 0.5, .capacity_bytes = 100};
   const RoleView view = make_view();
   for (int round = 0; round < 2; ++round) {
-    MovePlanner(view, partitions).relieve_full_shards();
+    MoveBudget budget;
+    MovePlanner(view, partitions, budget).relieve_full_shards();
     EXPECT_THAT(partitions[0].list_copies(), ElementsAre(ShardId{0, 0}, ShardId{1, 0}));
     EXPECT_THAT(partitions[1].list_copies(), ElementsAre(ShardId{1, 0}, ShardId{0, 0}, ShardId{2, 0}));
     EXPECT_THAT(partitions[2].list_copies(), ElementsAre(ShardId{0, 0}, ShardId{1, 0}));

@@ -182,7 +182,7 @@ TEST_F(PlacementTest, DrainBesideAnEmptyNodeDoesNotConcentrateThePrimaries) {
 
 TEST_F(PlacementTest, CopyThatNearlyFillsAVerySlowShardMovesToAnEmptyOne) {
   start(3, 1);
-  weights[1] = 0.01;
+  max_levels[1] = 0;
   reports[0][0].used_fraction = reports[1][0].used_fraction = 0.9;
   for (int round = 0; round < 4; ++round) {
     balance();
@@ -190,21 +190,9 @@ TEST_F(PlacementTest, CopyThatNearlyFillsAVerySlowShardMovesToAnEmptyOne) {
   EXPECT_EQ(partitions[0].holders.back().shard.node, 2);
 }
 
-TEST_F(PlacementTest, SlowPairOnlyChangesThePairing) {
-  start(6, kPartitionCount);
-  slow_pairs[{1, 2}] = PairState::kSlow;
-  EXPECT_FALSE(repair());
-  run_until_stable();
-  for (const PartitionInfo& partition : partitions) {
-    ASSERT_NE(NodePair(std::minmax(partition.holders[0].shard.node, partition.holders[1].shard.node)), NodePair(1, 2));
-  }
-  EXPECT_LT(compute_imbalance(count_primaries()), 1.06);
-  EXPECT_LT(compute_imbalance(count_copies()), 1.06);
-}
-
 TEST_F(PlacementTest, FollowerOfAStalledPairIsRetiredAndKeepsItsCopy) {
   start(3, 1);
-  slow_pairs[{0, 1}] = PairState::kStalled;
+  stalled_pairs = {{0, 1}};
   repair();
   ASSERT_EQ(partitions[0].holders.size(), 2);
   EXPECT_EQ(partitions[0].holders[1].shard.node, 2);
@@ -381,18 +369,17 @@ TEST_F(ByteBalanceTest, MovesNoBytesToANodeWithABacklog) {
   EXPECT_LE(sum_rates(1)[0], slow_bytes_per_s);
 }
 
-TEST_F(ByteBalanceTest, SharesFollowTheWeightsInBothDirections) {
+TEST_F(ByteBalanceTest, SlowNodesShedToTheirLimitsInBothDirections) {
   start_skew(1);
   run_for(10s);
-  weights = {{3, 0.3}, {4, 0.5}, {5, 0.7}, {17, 0.5}};
+  max_levels = {{3, 0.3}, {4, 0.5}, {5, 0.7}, {17, 0.5}};
   run_for(10s);
   for (const size_t holder_count : {1, 2}) {
-    std::vector<double> rates = sum_rates(holder_count);
-    const double full_rate = std::reduce(rates.begin(), rates.end()) / make_view().sum_weights();
-    for (const auto& [node, weight] : weights) {
-      rates[node] /= weight;
+    const std::vector<double> rates = sum_rates(holder_count);
+    const double equal_rate = std::reduce(rates.begin(), rates.end()) / 24;
+    for (size_t node = 0; node < rates.size(); ++node) {
+      EXPECT_LT(rates[node] / equal_rate, max_levels.contains(node) ? 1.1 * max_levels[node] : 1.12 * 22 / 20) << node;
     }
-    EXPECT_THAT(rates, Each(DoubleNear(full_rate, 0.12 * full_rate)));
   }
 }
 

@@ -34,17 +34,18 @@ class RoleFixture : public testing::Test {
   }
 
   RoleView make_view() const {
-    RoleView view{role,       nodes,        std::vector<NodeObservation>(nodes.size()), &load, congested_shards,
-                  slow_pairs, is_overloaded};
+    RoleView view{role,          nodes,        std::vector<NodeObservation>(nodes.size()), &load, congested_shards,
+                  stalled_pairs, is_overloaded};
     view.holder_count = holder_count;
     view.is_planning_round = is_planning_round;
     view.backlogged_partitions = backlogged_partitions;
     for (size_t node = 0; node < nodes.size(); ++node) {
       if (nodes[node].is_running()) {
         view.observations[node] = {reports[node], !unconfirmed_nodes.contains(node), impaired_nodes.contains(node)};
-        view.observations[node].still_replicates = replicating_nodes.contains(node);
-        if (weights.contains(node)) {
-          view.observations[node].weight = weights.at(node);
+        view.observations[node].mean_delay = mean_delays.contains(node) ? mean_delays.at(node) : 0s;
+        if (max_levels.contains(node)) {
+          view.observations[node].is_avoided = true;
+          view.observations[node].max_level = max_levels.at(node);
         }
       }
     }
@@ -143,16 +144,17 @@ class RoleFixture : public testing::Test {
   std::vector<std::vector<LogReport>> reports;
   RoleLoad load;
   PartitionBalancer balancer;
-  std::map<NodeId, double> weights;
+  /// Of the avoided nodes.
+  std::map<NodeId, double> max_levels;
+  std::map<NodeId, Duration> mean_delays;
   std::set<ShardId> congested_shards;
-  std::map<NodePair, PairState> slow_pairs;
+  std::set<NodePair> stalled_pairs;
   std::string role = "ingress";
   bool is_overloaded = false;
   bool is_planning_round = true;
   std::set<PartitionId> backlogged_partitions;
   std::set<NodeId> unconfirmed_nodes;
   std::set<NodeId> impaired_nodes;
-  std::set<NodeId> replicating_nodes;
   uint64_t next_incarnation = 1;
   size_t holder_count = 3;
 };

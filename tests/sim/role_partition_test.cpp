@@ -2,7 +2,6 @@
 #include <gtest/gtest-spi.h>
 
 #include "tests/sim/scripted_cluster.h"
-#include "tests/sim/timing_issue.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -143,16 +142,12 @@ TEST_P(AddedHolderTest, HolderThatReachesNoOtherHolderIsNeverReportedAsHealthy) 
   EXPECT_FALSE(wait_for_status(true));
 }
 
-using AddedHolderKnownIssue = AddedHolderTest;
-
-TEST_P(AddedHolderKnownIssue, HolderThatNoPeerCanConnectToIsNeverReportedAsHealthy) {
+TEST_P(AddedHolderTest, HolderThatNoPeerCanConnectToIsNeverReportedAsHealthy) {
   add_holder(false);
-  ASSERT_TRUE(execute_request("status").body["impaired_nodes"].contains(name_));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(wait_for_status(true)), "wait_for_status");
+  EXPECT_FALSE(wait_for_status(true));
 }
 
 INSTANTIATE_TEST_SUITE_P(Roles, AddedHolderTest, testing::Values("ingress", "sink"));
-INSTANTIATE_TEST_SUITE_P(Roles, AddedHolderKnownIssue, testing::Values("ingress", "sink"));
 
 /// The parameter is the role whose node 1 restarts under load.
 class RestartedHolderTest : public ScriptedClusterTest, public testing::WithParamInterface<std::string> {
@@ -208,8 +203,7 @@ TEST_P(RestartedHolderTest, UnreachableHolderIsReportedWithoutStandbys) {
   restart_holder(false);
   const nlohmann::json status = execute_request("status").body;
   EXPECT_FALSE(is_status_healthy(status));
-  EXPECT_NE(status.at("problems").dump().find("node " + GetParam() + "-1 can hold no partition"), std::string::npos)
-      << status;
+  EXPECT_NE(status.at("problems").dump().find("node " + GetParam() + "-1 is unreachable"), std::string::npos) << status;
 }
 
 INSTANTIATE_TEST_SUITE_P(Roles, RestartedHolderTest, testing::Values("ingress", "sink"));
@@ -225,10 +219,10 @@ class RepairedPathTest : public ScriptedClusterTest, public testing::WithParamIn
     start_cluster();
     cluster_->start_load();
     for (int index = 0; index < outage_count; ++index) {
-      ASSERT_NO_FATAL_FAILURE(wait_for_slow_pair_count(0));
+      ASSERT_NO_FATAL_FAILURE(wait_for_health(true));
       simulation_.run_for(2s);
       simulation_.get_fabric().set_partitioned(GetParam() + "-0", GetParam() + "-1", true);
-      ASSERT_NO_FATAL_FAILURE(wait_for_slow_pair_count(1));
+      ASSERT_NO_FATAL_FAILURE(wait_for_health(false));
       simulation_.run_for(2s);
       simulation_.get_fabric().heal();
     }
@@ -243,9 +237,9 @@ class RepairedPathTest : public ScriptedClusterTest, public testing::WithParamIn
     ASSERT_TRUE(wait_for_all_results(120s));
   }
 
-  void wait_for_slow_pair_count(size_t count) {
+  void wait_for_health(bool is_healthy) {
     const TimePoint deadline = simulation_.get_time() + 30s;
-    while (execute_request("status").body["slow_pairs"].size() != count) {
+    while (is_status_healthy(execute_request("status").body) != is_healthy) {
       ASSERT_LT(simulation_.get_time(), deadline);
       simulation_.run_for(100ms);
     }
@@ -267,15 +261,12 @@ TEST_P(RepairedPathTest, PathFailureWithoutAnOutageKeepsTheStallLimit) {
   EXPECT_LE(history_->get_max_stall(), 10s);
 }
 
-using RepairedPathKnownIssue = RepairedPathTest;
-
-TEST_P(RepairedPathKnownIssue, PathFailureAfterTwoOutagesOfAnotherKeepsTheStallLimit) {
+TEST_P(RepairedPathTest, PathFailureAfterTwoOutagesOfAnotherKeepsTheStallLimit) {
   ASSERT_NO_FATAL_FAILURE(fail_node_after_outages(2, true));
-  expect_timing_dependent_failure([&] { EXPECT_LE(history_->get_max_stall(), 10s); });
+  EXPECT_LE(history_->get_max_stall(), 10s);
 }
 
 INSTANTIATE_TEST_SUITE_P(Roles, RepairedPathTest, testing::Values("ingress", "sink"));
-INSTANTIATE_TEST_SUITE_P(Roles, RepairedPathKnownIssue, testing::Values("ingress", "sink"));
 
 using StagePartitionTest = RolePartitionTest;
 
