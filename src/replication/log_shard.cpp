@@ -84,7 +84,7 @@ class MappedLogShard final : public LogShard {
     context.transport.register_service(Service::kReplication,
                                        [this](std::unique_ptr<Link> link) { follower_->accept_link(std::move(link)); });
     path_tests_.emplace(
-        context, Service::kMap, [] {}, [](ShardId /*shard*/, MessageType /*type*/, ByteView /*body*/) {});
+        *context_, Service::kMap, [] {}, [](ShardId /*shard*/, MessageType /*type*/, ByteView /*body*/) {});
     subscription_.emplace(context.map, [this] { apply_map(); });
     tick_timer_.start_periodic(replication::kTickInterval);
     apply_map();
