@@ -248,9 +248,12 @@ void EntryChannel::complete_transfer(const Transfer& transfer) {
     flush_descriptors();
   } else if (session.is_offer) {
     send_finish(session, *transfer.entry, open_writer(0, false), true);
+  } else if (is_backfill_) {
+    session.has_backfill_failed = true;
   } else {
-    // No later entry may be sent past a corrupt one of the tail, because acknowledgments are cumulative.
-    (is_backfill_ ? session.has_backfill_failed : session.has_ended) = true;
+    // Nothing may be sent past a corrupt entry of the tail, because the follower's copy would have a hole.
+    session.has_ended = true;
+    session.unsent_entries.clear();
   }
 }
 

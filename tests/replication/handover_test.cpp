@@ -159,6 +159,25 @@ TEST_F(HandoverTest, NoHedgeCommitsAnEarlierEntryThatExceedsTheBudget) {
   EXPECT_EQ(model_.committed_count, committed_count);
 }
 
+TEST_F(HandoverTest, StandbyGetsNoDescriptorPastAHedgeWhosePayloadIsCorrupt) {
+  const auto count_standby_entries = [this] {
+    return cluster_.get_process(kStandby).log->get_status()["entry_count"].get<size_t>();
+  };
+  run_load(5s);
+  ASSERT_TRUE(cluster_.wait_until_committed());
+  simulation_.run_for(205ms);
+  const size_t entry_count = count_standby_entries();
+  cluster_.get_process(kBackup).process.pause();
+  ASSERT_TRUE(cluster_.get_client(kPrimary).write_entry(0, {.payload_bytes = 1000}));
+  simulation_.run_for(10ms);
+  ASSERT_TRUE(cluster_.damage_payload(kPrimary, model_.next_seed - 1));
+  ASSERT_TRUE(cluster_.get_client(kPrimary).write_entry(0, {.payload_bytes = 100}));
+  simulation_.run_for(200ms);
+  ASSERT_GT(count_events("hedged_bytes"), 0U);
+  // The standby may have both descriptors or neither.
+  EXPECT_NE(count_standby_entries(), entry_count + 1);
+}
+
 TEST_F(HandoverTest, HedgesTakeATenthOfTheBytesAtMost) {
   set_write_latency(kBackup, 25ms);
   run_load(3s);
