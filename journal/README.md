@@ -11,6 +11,7 @@ identifier by which other notes cite it.
 - [Where the time goes](where-the-time-goes.md)
 - [Capacity](capacity.md)
 - [One stream in lanes](lanes.md)
+- [A lane for 1 Gb/s of real traffic](lane-capacity.md)
 - [Summaries of a flood](floods.md)
 - [Scale](scale.md)
 - [The main job on 200 machines](full-size.md)
@@ -91,6 +92,7 @@ identifier by which other notes cite it.
 - [Protocol decoding and the result writer](protocol-decoding.md)
 - [Events of TLS servers, DHCP, Kerberos, SMB, SMTP, FTP, RDP and files](protocol-events.md)
 - [Pairing HTTP messages under packet loss](http-pairing.md)
+- [What reassembly does with ambiguous input](reassembly-rules.md)
 - [What reassembly forwards](payload-forwarding.md)
 - [Payload hashing](payload-hashing.md)
 - [Host state and the default alerts](alert-rules.md)

@@ -17,15 +17,19 @@ Waiting begins only with the flood. Answered flows give their count back, so 300
 
 ## Keeping the alerts
 
-Feeding every summarized flow to `feature_extraction` would keep its 2 µs per flow, and spoofed clients overflow its tables anyway. So scans keep their alerts through a sample.
+| Option | Alerts of a scan by four clients of random ports on random hosts, 785,000 flows in a second |
+| --- | --- |
+| No summaries | 1,420 of its 4,096 (client, port) pairs, because the flow table and the host tables overflow |
+| 500 flows a second of the clients that repeat remain ordinary flows | None: each pair has a few flows, and an alert needs 50 |
+| A budget admits a scan as a whole, with 64 flows | 979. Any budget loses the scans beyond it, and each sampled flow costs a line of JSON |
+| **Each summarized flow of a client that repeats passes the later stages as one record, without an event** | All 4,096, which include those 1,420 |
 
-The first sample took 500 flows a second of the clients that repeat. A scan by four clients of random ports on random hosts, 785,000 flows in a second, then lost all of its 1,178
-alerts: each of its 4,096 (client, port) pairs had a few flows, and an alert needs 50. The budget now admits a scan as a whole, with 64 flows, or not at all. That gives 953
-alerts. The rest are beyond the budget, or lost a slot in the counter table.
+`feature_extraction` counts such a flow in its scan tables, and passes it on only if a count has grown. Spoofed clients have one flow each, so they reach no later stage. A
+client's first flow cannot be told from theirs, and passes within a tenth of the rate.
 
-| Capture, on one busy core | Before | After |
+| Capture, on one busy core | Without summaries | With |
 | --- | --- | --- |
 | 5 million spoofed SYNs in 5 s | 24 s, 5,516 MB | 3.5 s, 28 MB, of which 27.5 are the first 25,000 flows |
-| That scan | 4.0 s, 874 MB | 1.4 s, 134 MB |
+| That scan | 4.0 s, 886 MB | 1.3 s, 31 MB |
 
 Half of the remaining time is cache misses in the table of waiting flows, which nothing prefetches.

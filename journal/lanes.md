@@ -60,20 +60,6 @@ one chunk ahead into reused buffers, and to compute the checksum in the reading 
 
 For an interface, one thread captured and wrote the spool at 1.3 core-s/GB. Two now take 0.77 and 0.69 on the same machine.
 
-## Table sizes
-
-The goal was that a lane holds 1 Gb/s of real traffic. The input repeats four short public captures, so 3,000 TCP connections per second and Gb/s never close,
-beside 4,200 UDP flows. Each run had 340 s of packet time, which exceeds the TCP timeout.
-
-| `max_state_bytes` | Mb/s | Evicted: established TCP | Answered UDP | Peak memory of `analyze` |
-| --- | --- | --- | --- | --- |
-| 128 MiB, the default | 125 | 0 | 34,884 | 255 MiB |
-| 128 MiB | 150 | 7,507 | 65,325 | 256 MiB |
-| 1 GiB | 1,000 | 0 | 216,910 | 1,370 MiB |
-
-**The default stays, and the goal is missed.** With 1 GiB and 4 GiB ingress logs, a cluster on five busy cores carried about 0.5 Gb/s, and its results paused for 1 to 4.6 s
-again and again. A snapshot copies the whole table in one call, and the log must hold two. Incremental snapshots, or a compact form for idle flows, which now take 640 bytes, must come first.
-
 ## Wrong guesses
 
 - The first comparison with one lane differed in one HTTP status: `decode` measures from the stream's first flow. The splitter now tells every lane that time.

@@ -51,6 +51,13 @@ struct FlowFeaturesRecord {
   FeatureVector features;
 };
 
+/// Replaces a SummarizedFlowRecord with which a scan has grown. It can raise an alert, and gives no `flow` event.
+struct ScanProgressRecord {
+  static constexpr RecordType kType = make_analysis_type(4);
+
+  FlowFeaturesRecord probe;
+};
+
 /// An event of a plugin, for `classification` to write. The tail is the event's type and then a JSON object.
 struct CustomEventRecord {
   static constexpr RecordType kType = make_analysis_type(3);

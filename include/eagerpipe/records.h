@@ -36,6 +36,7 @@ enum class RecordType : uint16_t {
   kCaptureDrops = 10,
   kFirstFlow = 11,
   kFloodSummary = 12,
+  kSummarizedFlow = 13,
   /// Types from here to kFirstPluginType belong to the built-in stages after `reassembly`.
   kFirstAnalysisType = 64,
   kFirstPluginType = 1024,
@@ -287,6 +288,16 @@ struct FloodSummaryRecord {
   uint8_t has_several_servers = 0;
   uint8_t has_several_ports = 0;
   uint8_t has_several_protocols = 0;
+};
+
+/// A flow that a FloodSummaryRecord counts, and that may be a part of a scan. It has no other record, and no index.
+struct SummarizedFlowRecord {
+  static constexpr RecordType kType = RecordType::kSummarizedFlow;
+
+  FlowSummary summary;
+  /// 1 if the low 8 bits of the flow's tunnel_id are NVGRE's entropy.
+  uint8_t has_tunnel_entropy = 0;
+  std::array<uint8_t, 7> reserved{};
 };
 
 /// Only in a lane, for `decode`: the earliest start of a flow so far, in any lane.

@@ -23,6 +23,8 @@ struct RoleSpec {
   double port_delay_ms = 0;
   uint64_t transfer_buffer_limit_bytes = 256U << 20;
   uint64_t log_limit_bytes = 1U << 30;
+  /// A configuration file has set that.
+  bool has_log_limit = false;
   /// KEY=VALUE node settings, applied after those of the cluster.
   std::vector<std::string> settings;
   /// Node i runs on the host of that role's node i, if there is one. All nodes then have that role's ports. Empty says

@@ -231,6 +231,9 @@ NodeConfig read_node_config(ConfigReader& reader) {
   config.cluster_file = read_required_path(reader, "node.cluster_file");
   config.cluster = read_cluster_identity(config.cluster_file);
   config.data_directory = read_required_path(reader, "node.data_directory");
+  if (config.role == kIngressRole) {
+    config.log.limit_bytes = kDefaultIngressLogBytes;
+  }
   config.visit_settings(reader);
   check_congestion_control(reader, "network.congestion_control", config.congestion_control);
   read_listeners(reader, config);

@@ -42,6 +42,9 @@ struct ClusterIdentity {
 ClusterIdentity read_cluster_identity(const std::filesystem::path& path);
 std::string format_cluster_identity(const ClusterIdentity& identity);
 
+/// Its capacity is four checkpoints of a stream at the default limits of the built-in stages.
+inline constexpr uint64_t kDefaultIngressLogBytes = 4ULL << 30;
+
 /// docs/configuration.md describes each key.
 struct NodeConfig {
   std::string name;

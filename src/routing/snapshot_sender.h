@@ -20,7 +20,7 @@ class SnapshotSender final : SenderHandler {
   /// Opens the channel on `link`, which leads to the route's ingress shard.
   void start_transfer(Link& link);
   bool has_started() const { return channel_ != nullptr; }
-  size_t get_state_bytes() const { return snapshot_.capacity(); }
+  size_t get_state_bytes() const { return snapshot_.size(); }
 
  private:
   void on_writable() override;

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "base/paced_snapshot.h"
 
 namespace eagerpipe {
 namespace {
@@ -23,6 +24,15 @@ std::string describe_current_exception() {
 void check_call_output_size(size_t size) {
   if (size > kMaxCallOutputBytes) {
     throw std::length_error(fmt::format("one call wrote more than {} bytes", kMaxCallOutputBytes));
+  }
+}
+
+auto call_checked(StageMethod method, const auto& call) {
+  try {
+    return call();
+  } catch (...) {
+    throw CallError(CallStatus::kStageFailed,
+                    fmt::format("{} failed: {}", get_method_name(method), describe_current_exception()));
   }
 }
 
@@ -48,12 +58,20 @@ std::unique_ptr<Stage> create_stage_checked(const StageCreator& create_stage, co
 uint64_t CheckedProcessor::call(Stage& stage, StageMethod method, const ChunkInfo& chunk, ByteView input,
                                 StageOutput& output, Bytes& snapshot) {
   EAGERPIPE_CHECK((processor_ == nullptr) == (method == StageMethod::kCreateProcessor));
-  try {
-    return dispatch(stage, method, chunk, input, output, snapshot);
-  } catch (...) {
-    throw CallError(CallStatus::kStageFailed,
-                    fmt::format("{} failed: {}", get_method_name(method), describe_current_exception()));
-  }
+  return call_checked(method, [&] { return dispatch(stage, method, chunk, input, output, snapshot); });
+}
+
+bool CheckedProcessor::begin_paced_snapshot() {
+  auto* const source = dynamic_cast<PacedSnapshotSource*>(processor_.get());
+  return source != nullptr && call_checked(StageMethod::kWriteSnapshot, [&] { return source->begin_paced_snapshot(); });
+}
+
+std::optional<Bytes> CheckedProcessor::continue_paced_snapshot() {
+  return call_checked(StageMethod::kWriteSnapshot, [this] {
+    std::optional<Bytes> snapshot = dynamic_cast<PacedSnapshotSource&>(*processor_).continue_paced_snapshot();
+    check_call_output_size(snapshot ? snapshot->size() : 0);
+    return snapshot;
+  });
 }
 
 uint64_t CheckedProcessor::dispatch(Stage& stage, StageMethod method, const ChunkInfo& chunk, ByteView input,

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -56,6 +57,9 @@ class CheckedProcessor {
   /// Returns the result of `process` or `finish_chunk`, or 0. Throws CallError (kStageFailed).
   uint64_t call(Stage& stage, StageMethod method, const ChunkInfo& chunk, ByteView input, StageOutput& output,
                 Bytes& snapshot);
+  /// These two are PacedSnapshotSource's, for a built-in stage. They throw CallError (kStageFailed).
+  bool begin_paced_snapshot();
+  std::optional<Bytes> continue_paced_snapshot();
   void destroy() { processor_.reset(); }
 
   const StreamProcessor* get() const { return processor_.get(); }

@@ -64,6 +64,21 @@ std::optional<uint64_t> RouteProcessor::start_call(StageMethod method, const Chu
   return return_value;
 }
 
+bool RouteProcessor::begin_paced_snapshot() {
+  if (is_isolated_ || version_->spec.is_plugin()) {
+    return false;
+  }
+  call_.method = StageMethod::kWriteSnapshot;
+  const CallSlot::Scope scope(host_.get_call_slot(), call_);
+  return local_.begin_paced_snapshot();
+}
+
+std::optional<Bytes> RouteProcessor::continue_paced_snapshot() {
+  call_.method = StageMethod::kWriteSnapshot;
+  const CallSlot::Scope scope(host_.get_call_slot(), call_);
+  return local_.continue_paced_snapshot();
+}
+
 void RouteProcessor::start_sandbox_call(const ChunkInfo& chunk, ByteView input) {
   is_waiting_ = true;
   if (call_.method != StageMethod::kCreateProcessor) {

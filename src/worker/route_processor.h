@@ -34,6 +34,10 @@ class RouteProcessor final : StageHost::Waiter {
   /// Completes the sandbox's call in the same way.
   uint64_t take_result(TurnOutput& output, Bytes& deferred_output);
 
+  /// As in CheckedProcessor. Neither a plugin nor an isolated route has paced snapshots.
+  bool begin_paced_snapshot();
+  std::optional<Bytes> continue_paced_snapshot();
+
   bool is_isolated() const { return is_isolated_; }
   bool has_sandbox() const { return sandbox_ != nullptr; }
   /// A call runs in the sandbox, or waits for one or for the factory.

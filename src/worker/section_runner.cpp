@@ -83,7 +83,18 @@ void SectionRunner::pass_barrier(ChannelReceiver& input, TurnOutput& output) {
   barrier_ = decode<Barrier>(message.bytes.get_bytes());
   output.add_message(message);
   reader_.consume(input, message.bytes.size());
-  call_stage(StageMethod::kWriteSnapshot, {}, input, output);
+  // Ingress sends no barrier before it has every offer for the previous one.
+  if (std::exchange(is_writing_snapshot_, is_writing_snapshot_ || processor_.begin_paced_snapshot())) {
+    throw FormatError("a barrier precedes the snapshot of the previous one");
+  }
+  if (!is_writing_snapshot_) {
+    call_stage(StageMethod::kWriteSnapshot, {}, input, output);
+  }
+}
+
+void SectionRunner::continue_snapshot() {
+  snapshot_ = processor_.continue_paced_snapshot();
+  is_writing_snapshot_ = !snapshot_;
 }
 
 void SectionRunner::begin_section(ChannelReceiver& input, TurnOutput& output) {
@@ -154,6 +165,9 @@ void SectionRunner::make_last_call(ChannelReceiver& input, TurnOutput& output) {
     is_section_complete_ = chunk_.bypass.kind != StageBypass::Kind::kRestart ||
                            chunk_.bypass.stage_index != processor_.get_call().stage_index;
     if (!is_section_complete_) {
+      while (is_writing_snapshot_) {
+        continue_snapshot();
+      }
       processor_.destroy_state();
       call_stage(StageMethod::kCreateProcessor, {}, input, output);
     }

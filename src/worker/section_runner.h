@@ -28,6 +28,9 @@ class SectionRunner {
   TrafficShare peek_share(ChannelReceiver& input) const;
 
   const Barrier& get_latest_barrier() const { return barrier_; }
+  /// The latest barrier's snapshot needs further calls of continue_snapshot, which throws CallError.
+  bool is_writing_snapshot() const { return is_writing_snapshot_; }
+  void continue_snapshot();
   /// Returns the snapshot for the latest barrier, once.
   std::optional<Bytes> take_snapshot() { return std::exchange(snapshot_, std::nullopt); }
 
@@ -66,6 +69,7 @@ class SectionRunner {
   MessageType section_ = kDataType;
   Barrier barrier_;
   bool has_begun_restore_ = false;
+  bool is_writing_snapshot_ = false;
   bool precedes_capture_stage_;
   /// The chunks are the merged records of lanes, which have passed this stage.
   bool precedes_merge_;

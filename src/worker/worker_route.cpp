@@ -176,9 +176,7 @@ std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input
     if (runner_->get_processor().is_waiting()) {
       begin_pending_call();
     }
-    if (std::optional<Bytes> snapshot = runner_->take_snapshot()) {
-      send_snapshot(std::move(*snapshot));
-    }
+    advance_snapshot();
     update_state_bytes();
     return input_bytes;
   } catch (const CallError& error) {
@@ -195,6 +193,28 @@ void WorkerRoute::update_state_bytes() {
   const size_t state_bytes =
       runner_->get_state_bytes() + (snapshot_sender_ != nullptr ? snapshot_sender_->get_state_bytes() : 0);
   worker_.change_state_bytes(std::exchange(state_bytes_, state_bytes), state_bytes);
+}
+
+void WorkerRoute::advance_snapshot() {
+  if (std::optional<Bytes> snapshot = runner_->take_snapshot()) {
+    send_snapshot(std::move(*snapshot));
+  } else if (runner_->is_writing_snapshot()) {
+    if (snapshot_task_ == nullptr) {
+      snapshot_task_ = std::make_unique<Task>(worker_.get_context().loop, [this] { continue_snapshot(); });
+    }
+    snapshot_task_->schedule();
+  }
+}
+
+void WorkerRoute::continue_snapshot() {
+  try {
+    if (runner_->is_writing_snapshot()) {
+      runner_->continue_snapshot();
+    }
+  } catch (const CallError& error) {
+    return fail_route(error);
+  }
+  advance_snapshot();
 }
 
 void WorkerRoute::send_snapshot(Bytes snapshot) {

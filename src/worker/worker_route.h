@@ -81,6 +81,9 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
 
   void read_route_open();
   void connect_next_hop();
+  /// Sends a snapshot that is complete, or arranges the next step of a paced one.
+  void advance_snapshot();
+  void continue_snapshot();
   void send_snapshot(Bytes snapshot);
   void connect_ingress();
   /// Ingress cannot complete its checkpoint, so the stream needs another node of this stage.
@@ -123,6 +126,8 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   bool has_slow_call_ = false;
   /// Only a route that has waited for a call has it.
   std::unique_ptr<Timer> pending_call_timer_;
+  /// Runs the steps of a paced snapshot, also while the route waits for input or credit.
+  std::unique_ptr<Task> snapshot_task_;
 };
 
 }  // namespace eagerpipe

@@ -94,7 +94,9 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
     if (record.type == EventRecord::kType) {
       write_event(record.get_body<EventRecord>(), record.get_tail<EventRecord>(), output);
     } else if (record.type == FlowFeaturesRecord::kType) {
-      write_flow(record.get_body<FlowFeaturesRecord>(), output);
+      write_flow(record.get_body<FlowFeaturesRecord>(), true, output);
+    } else if (record.type == ScanProgressRecord::kType) {
+      write_flow(record.get_body<ScanProgressRecord>().probe, false, output);
     } else if (record.type == FloodSummaryRecord::kType) {
       const auto summary = record.get_body<FloodSummaryRecord>();
       write_flood_members(summary, begin_line(summary.time_ns, "flow_summary"));
@@ -174,16 +176,19 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
     write_alerts(event.event_type, input, event.time_ns, nullptr, output);
   }
 
-  void write_flow(const FlowFeaturesRecord& record, StageOutput& output) {
+  /// Without `has_event`, it writes only the flow's alerts.
+  void write_flow(const FlowFeaturesRecord& record, bool has_event, StageOutput& output) {
     const FlowSummary& summary = record.flow.summary;
     RuleInput input{.identity = summary.identity,
                     .app_protocol = record.flow.app_protocol,
                     .features = &record.features,
                     .has_tunnel_entropy = record.flow.has_tunnel_entropy != 0};
     const Classification classification = classifier_.classify(input);
-    const std::string_view name = record.flow.is_final() ? "flow" : "flow_update";
-    write_flow_members(record, classification, begin_flow_line(summary.time_ns, name, summary.identity));
-    end_line(output);
+    if (has_event) {
+      const std::string_view name = record.flow.is_final() ? "flow" : "flow_update";
+      write_flow_members(record, classification, begin_flow_line(summary.time_ns, name, summary.identity));
+      end_line(output);
+    }
     input.label = classification.label;
     input.score = classification.score;
     write_alerts(EventType::kFlow, input, summary.time_ns, &summary.counters, output);

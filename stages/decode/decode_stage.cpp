@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "base/paced_snapshot.h"
 #include "eagerpipe/record_processor.h"
 #include "stages/decode/flow_decoder.h"
 #include "stages/decode/idle_connections.h"
@@ -27,7 +28,7 @@ struct DecodeSettings {
   FileSettings files;
 };
 
-class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
+class DecodeProcessor final : public RecordProcessor<DecodeProcessor>, public PacedSnapshotSource {
  public:
   DecodeProcessor(const DecodeSettings& settings, DecodeScratch& scratch, ByteView snapshot)
       : settings_(settings), scratch_(scratch) {
@@ -104,14 +105,31 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     }
     snapshot.reserve(snapshot.size() + get_state_bytes());
     ByteWriter writer(snapshot);
-    writer(kSnapshotVersion, last_payload_ns_);
-    mirror_filter_.save_state(writer);
-    writer(first_flow_ns_);
-    idle_connections_.save_state(writer);
-    writer(static_cast<uint32_t>(flows_.size()));
+    save_before_flows(writer);
     for (const FlowDecoder& flow : flows_) {
       flow.save(writer, kSnapshotVersion);
     }
+  }
+
+  bool begin_paced_snapshot() override {
+    if (flows_.size() <= PacedSnapshot<uint32_t>::kStepCount) {
+      return false;
+    }
+    Bytes head;
+    ByteWriter writer(head);
+    save_before_flows(writer);
+    snapshot_ = std::make_unique<PacedSnapshot<uint32_t>>(std::move(head), flows_.size(), Bytes(), get_state_bytes());
+    return true;
+  }
+
+  std::optional<Bytes> continue_paced_snapshot() override {
+    std::optional<Bytes> snapshot = snapshot_->write_step([this](size_t index, ByteWriter& writer) {
+      snapshot_->write_object(index, writer, [&](ByteWriter& entry) { save_flow(index, entry); });
+    });
+    if (snapshot) {
+      snapshot_.reset();
+    }
+    return snapshot;
   }
 
   size_t get_state_bytes() const override {
@@ -132,10 +150,32 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     size_t remaining_bytes = 0;
   };
 
+  void save_before_flows(ByteWriter& writer) const {
+    writer(kSnapshotVersion, last_payload_ns_);
+    mirror_filter_.save_state(writer);
+    writer(first_flow_ns_);
+    idle_connections_.save_state(writer);
+    writer(static_cast<uint32_t>(flows_.size()));
+  }
+
+  /// The table shrinks with its last flow.
+  void save_flow(uint32_t flow_index, ByteWriter& writer) const {
+    flow_index < flows_.size() ? flows_[flow_index].save(writer, kSnapshotVersion)
+                               : FlowDecoder().save(writer, kSnapshotVersion);
+  }
+
+  /// Precedes each change of a flow.
+  void preserve_flow(uint32_t flow_index) {
+    if (snapshot_ != nullptr && snapshot_->is_index_pending(flow_index)) [[unlikely]] {
+      snapshot_->preserve_object(flow_index, [&](ByteWriter& writer) { save_flow(flow_index, writer); });
+    }
+  }
+
   void start_flow(const FlowStartRecord& start, bool has_tunnel_entropy) {
     if (start.flow_index >= kMaxFlowIndex) {
       throw std::runtime_error("a flow starts with the invalid flow_index " + std::to_string(start.flow_index));
     }
+    preserve_flow(start.flow_index);
     // The end of the index's previous flow was in a chunk that has bypassed this stage.
     if (find_flow(start.flow_index) != nullptr) {
       remove_flow_state(start.flow_index);
@@ -168,6 +208,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   template <class Operation>
   void update_flow(uint32_t flow_index, int64_t time_ns, StageOutput& output, Operation&& operation) {
     if (FlowDecoder* const flow = find_flow(flow_index)) {
+      preserve_flow(flow_index);
       AnalyzerContext context{settings_.files, scratch_,         output, flow->get_description(),
                               mirror_filter_,  last_payload_ns_, time_ns};
       remove_flow_state(flow_index);
@@ -347,6 +388,8 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   std::optional<TcpPositionRecord> position_;
   /// The payload that filled the output. Null between chunks.
   std::unique_ptr<DeferredPayload> deferred_;
+  /// Null unless a paced snapshot is in progress.
+  std::unique_ptr<PacedSnapshot<uint32_t>> snapshot_;
   uint32_t flow_count_ = 0;
   uint32_t buffered_bytes_ = 0;
   /// The time of events that a GapRecord causes, since it has none.

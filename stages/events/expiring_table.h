@@ -86,7 +86,8 @@ class ExpiringTable {
       } else if (is_full) {
         // The difference keeps the order across the wraparound.
         const uint64_t age_rank = (entry.start_s - now_s) ^ 0x80000000U;
-        candidates.push_back({age_rank << 32 | position->first >> 32, position});
+        candidates.push_back(
+            {age_rank << 32 | uint64_t{get_weight(entry.value)} << 24 | position->first >> 40, position});
       }
     }
     const size_t target_size = max_size / 4 * 3;
@@ -151,10 +152,18 @@ class ExpiringTable {
   static_assert(sizeof(StoredEntry) == kEntryBytes);
 
   struct Candidate {
-    /// The start time, and the high half of the key.
+    /// The start time, the weight, and the highest bits of the key.
     uint64_t rank;
     typename absl::flat_hash_map<uint64_t, Entry>::iterator position;
   };
+
+  /// Among entries of the same second, the lightest are evicted first.
+  static uint8_t get_weight(const Value& value) {
+    if constexpr (requires { value.get_weight(); }) {
+      return value.get_weight();
+    }
+    return 0;
+  }
 
   /// Keys are hashes, so their highest bits distribute them to buckets of one or two.
   std::vector<StoredEntry> sort_entries() const {

@@ -29,6 +29,9 @@ class DistinctCounter {
     return kEstimates[set_count];
   }
 
+  /// For ExpiringTable. A scan's counter outlasts those of its single probes.
+  uint8_t get_weight() const { return std::min<uint32_t>(estimate_count(), UINT8_MAX); }
+
   static uint32_t get_max_estimate() {
     DistinctCounter counter;
     counter.words_.fill(UINT32_MAX);

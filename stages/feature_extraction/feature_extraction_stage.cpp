@@ -29,6 +29,8 @@ class FeatureProcessor final : public RecordProcessor<FeatureProcessor> {
       hosts_.add_flow(result.flow, result.features);
       write_record(output, result);
       enforce_limits(result.flow.summary.time_ns, output);
+    } else if (record.type == SummarizedFlowRecord::kType) {
+      process_summarized_flow(record.get_body<SummarizedFlowRecord>(), output);
     } else if (record.type == EventRecord::kType) {
       process_event(record.get_body<EventRecord>(), record.get_tail<EventRecord>(), output);
     } else {
@@ -46,6 +48,16 @@ class FeatureProcessor final : public RecordProcessor<FeatureProcessor> {
   size_t get_state_bytes() const override { return sizeof *this + hosts_.get_state_bytes(); }
 
  private:
+  void process_summarized_flow(const SummarizedFlowRecord& record, StageOutput& output) {
+    if (hosts_.add_summarized_probe(record)) {
+      ScanProgressRecord result{{{.summary = record.summary, .has_tunnel_entropy = record.has_tunnel_entropy}}};
+      result.probe.features = compute_flow_features(result.probe.flow, {});
+      hosts_.add_flow(result.probe.flow, result.probe.features);
+      write_record(output, result);
+    }
+    enforce_limits(record.summary.time_ns, output);
+  }
+
   void process_event(const EventRecord& event, ByteView fields, StageOutput& output) {
     added_fields_.clear();
     if (event.event_type == EventType::kDns &&

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMinLongSubdomainBytes = 24;
 /// Connections closer than this are one burst, such as a browser's parallel connections.
 constexpr int32_t kMinIntervalMs = 1000;
+/// During a flood, the rules see a scan whenever its ports or hosts pass a multiple of this.
+constexpr uint32_t kScanStepCount = 5;
 /// A new interval weighs at least 1/8 in the moving averages.
 constexpr int64_t kMaxAveragedIntervals = 8;
 
@@ -143,6 +145,22 @@ void HostTracker::add_flow(const DecodedFlowRecord& flow, FeatureVector& feature
   if (repeat_count >= 2) {
     set_feature(features, Feature::kPeriodJitterPermille, 1000.0 * period->deviation_ms / period->mean_ms);
   }
+}
+
+bool HostTracker::add_summarized_probe(const SummarizedFlowRecord& flow) {
+  if (!is_probe(flow.summary)) {
+    return false;
+  }
+  const FlowKeys keys(flow.summary.identity, flow.has_tunnel_entropy != 0);
+  const auto add_probe = [&](uint64_t key, uint64_t item) {
+    DistinctCounter& counter = probes_.find_or_insert(key, to_table_seconds(flow.summary.counters.start_ns),
+                                                      to_table_seconds(flow.summary.time_ns));
+    const uint32_t step = counter.estimate_count() / kScanStepCount;
+    counter.add(item);
+    return counter.estimate_count() / kScanStepCount > step;
+  };
+  const bool has_more_ports = add_probe(keys.client_and_server, keys.client_and_port);
+  return add_probe(keys.client_and_port, keys.client_and_server) || has_more_ports;
 }
 
 uint32_t HostTracker::count_probe(uint64_t key, uint64_t item, bool is_counted, uint32_t packet_s, uint32_t now_s) {

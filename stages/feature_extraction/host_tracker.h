@@ -51,6 +51,8 @@ class HostTracker {
   /// Counts `flow` if it has ended, and sets its host features.
   void add_flow(const DecodedFlowRecord& flow, FeatureVector& features);
 
+  /// Counts the flow if it is a probe. Returns whether a scan has then grown enough for the rules to see it again.
+  bool add_summarized_probe(const SummarizedFlowRecord& flow);
   /// Counts a query for a long subdomain, and appends the fields that describe it. Ignores other names.
   void add_dns_query(const EventRecord& event, std::string_view name, Bytes& fields);
 

@@ -59,6 +59,12 @@ class WindowTable {
     uint32_t first_s = 0;
     uint32_t last_s = 0;
     Value value{};
+
+    uint8_t get_weight() const
+      requires requires(Value other) { other.get_weight(); }
+    {
+      return value.get_weight();
+    }
   };
 
   static uint64_t get_slot_key(uint64_t key, uint64_t interval_index, uint64_t slot_index) {

@@ -27,6 +27,7 @@ enum class Anomaly : uint8_t {
   kLatePacket,
   kPossibleCut,
   kTimeStep,
+  kFlowSummarized,
 };
 
 inline constexpr auto kAnomalyNames = std::to_array<std::string_view>({
@@ -49,6 +50,7 @@ inline constexpr auto kAnomalyNames = std::to_array<std::string_view>({
     "capture.late_packet",
     "capture.possible_cut",
     "capture.time_step",
+    "flow.summarized",
 });
 
 }  // namespace eagerpipe

@@ -16,20 +16,20 @@ bool is_handshake_packet(const DecodedPacket& packet) {
 }  // namespace
 
 void FloodFilter::add_packet(const FlowKey& key, const DecodedPacket& packet, const PacketOrigin& origin,
-                             int64_t time_ns, PacketHandler track_packet) {
+                             int64_t time_ns, Handlers handlers) {
   // The directions of a connection can have different network identifiers.
   const uint64_t hash = XXH3_64bits(&key, offsetof(FlowKey, network)) | 1;
   const auto [last, is_first] = last_positions_.try_emplace(hash);
   const FlowPackets earlier = list_packets(last->second);
   if (is_first ? remaining_second_count_ == 0 : !is_handshake_packet(packet) || earlier.size() == kMaxPacketCount) {
     last_positions_.erase(last);
-    release_packets(earlier, true, track_packet);
-    track_packet(packet, origin, time_ns);
+    release_packets(earlier, true, handlers);
+    handlers.track_packet(packet, origin, time_ns);
     return;
   }
   push_entry({{packet, origin, time_ns}, hash, context_.get_clock_ns()}, last->second);
   while (waiting_bytes_ > context_.get_settings().get_max_waiting_bytes()) {
-    pop_entry(track_packet);
+    pop_entry(handlers);
   }
 }
 
@@ -47,10 +47,10 @@ void FloodFilter::push_entry(Entry entry, uint64_t& last_position) {
   entries_.push_back(std::move(entry));
 }
 
-void FloodFilter::release_packets(const FlowPackets& entries, bool is_tracked, PacketHandler track_packet) {
+void FloodFilter::release_packets(const FlowPackets& entries, bool is_tracked, Handlers handlers) {
   for (Entry* const entry : entries) {
     if (is_tracked) {
-      track_packet(entry->packet.get_packet(), entry->packet.origin, entry->packet.time_ns);
+      handlers.track_packet(entry->packet.get_packet(), entry->packet.origin, entry->packet.time_ns);
     }
     if (const size_t payload_bytes = entry->packet.get_state_bytes() - WaitingPacket::kFixedBytes; payload_bytes > 0) {
       waiting_bytes_ -= payload_bytes;
@@ -60,7 +60,7 @@ void FloodFilter::release_packets(const FlowPackets& entries, bool is_tracked, P
   }
 }
 
-void FloodFilter::pop_entry(PacketHandler track_packet) {
+void FloodFilter::pop_entry(Handlers handlers) {
   if (entries_.size() > 2 * kPrefetchDistance) {
     const auto* const later = reinterpret_cast<const char*>(&entries_[2 * kPrefetchDistance]);
     for (size_t offset = 0; offset < sizeof(Entry); offset += 64) {
@@ -72,17 +72,21 @@ void FloodFilter::pop_entry(PacketHandler track_packet) {
     const FlowPackets entries = list_packets(last_positions_.extract(key).mapped());
     absl::InlinedVector<const WaitingPacket*, kMaxPacketCount> packets;
     std::ranges::transform(entries, std::back_inserter(packets), [](const Entry* entry) { return &entry->packet; });
-    release_packets(entries, sampler_.sample_flow(packets, context_), track_packet);
+    const FloodSampler::Verdict verdict = sampler_.sample_flow(packets, context_);
+    if (verdict == FloodSampler::Verdict::kProbe) {
+      handlers.emit_probe(packets);
+    }
+    release_packets(entries, verdict == FloodSampler::Verdict::kReported, handlers);
   }
   waiting_bytes_ -= WaitingPacket::kFixedBytes;
   entries_.pop_front();
   ++first_position_;
 }
 
-bool FloodFilter::expire_packets(PacketHandler track_packet, bool is_final) {
+bool FloodFilter::expire_packets(Handlers handlers, bool is_final) {
   const uint64_t clock_ns = context_.get_clock_ns();
   while (!entries_.empty() && (is_final || entries_.front().clock_ns + kSecondNs <= clock_ns)) {
-    pop_entry(track_packet);
+    pop_entry(handlers);
   }
   if (clock_ns < second_end_ns_ && !is_final) {
     return true;

@@ -19,17 +19,21 @@ inline bool is_answered(uint8_t protocol, const DirectionCounters& client, const
 /// that continues starts as if they had not waited, and a FloodSampler gets the others.
 class FloodFilter {
  public:
-  /// Adds a packet to the flow table.
-  using PacketHandler = absl::FunctionRef<void(const DecodedPacket&, const PacketOrigin&, int64_t time_ns)>;
+  struct Handlers {
+    /// Adds a packet to the flow table.
+    absl::FunctionRef<void(const DecodedPacket&, const PacketOrigin&, int64_t time_ns)> track_packet;
+    /// For FloodSampler::Verdict::kProbe.
+    absl::FunctionRef<void(std::span<const WaitingPacket* const> packets)> emit_probe;
+  };
 
   explicit FloodFilter(StreamContext& context)
-      : context_(context), sampler_(context.get_settings()), second_end_ns_(context.get_clock_ns() + kSecondNs) {}
+      : context_(context), second_end_ns_(context.get_clock_ns() + kSecondNs) {}
 
   /// Takes a packet that has no flow, and whose endpoints are in `key`.
   void add_packet(const FlowKey& key, const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns,
-                  PacketHandler track_packet);
+                  Handlers handlers);
   /// Ends the waits that are over, or with `is_final` all. Returns false once the flood is over, and nothing waits.
-  bool expire_packets(PacketHandler track_packet, bool is_final = false);
+  bool expire_packets(Handlers handlers, bool is_final = false);
 
   size_t get_state_bytes() const { return waiting_bytes_ + sampler_.get_state_bytes(); }
 
@@ -54,9 +58,9 @@ class FloodFilter {
 
   FlowPackets list_packets(uint64_t last_position);
   void push_entry(Entry entry, uint64_t& last_position);
-  /// Passes the packets to `track_packet` if `is_tracked`, and marks them as gone.
-  void release_packets(const FlowPackets& entries, bool is_tracked, PacketHandler track_packet);
-  void pop_entry(PacketHandler track_packet);
+  /// Passes the packets to the flow table if `is_tracked`, and marks them as gone.
+  void release_packets(const FlowPackets& entries, bool is_tracked, Handlers handlers);
+  void pop_entry(Handlers handlers);
 
   StreamContext& context_;
   /// In the order of their arrival. The first has `first_position_`.

@@ -8,15 +8,11 @@
 namespace eagerpipe {
 namespace {
 
-/// The flows of one server in a second, and those of one scan. The default rules need 25 ports or 50 hosts.
-constexpr uint8_t kMaxSampleCount = 64;
-constexpr uint8_t kMinScanFlowCount = 4;
-/// A scan that continues is sampled again after this time.
+/// A server with more flows in a second is flooded, and a client with more is a scanner.
+constexpr uint16_t kMaxSampleCount = 64;
 constexpr uint32_t kScanSecondCount = 60;
-/// Each of the two samples may have this part of the settings' rate.
+/// Each sample may have this part of the settings' rate.
 constexpr uint32_t kSampleRateDivisor = 10;
-/// Scans may also have this many seconds of that whole rate at once.
-constexpr uint64_t kScanBurstSecondCount = 20;
 constexpr size_t kMaxSummaryCount = 64;
 
 /// The summary of one flow.
@@ -51,38 +47,37 @@ uint64_t hash_address(const IpAddress& address, uint64_t seed) {
 
 }  // namespace
 
-FloodSampler::FloodSampler(const ReassemblySettings& settings)
-    : scan_budget_(kScanBurstSecondCount * settings.max_unanswered_flows_per_s) {}
-
-bool FloodSampler::sample_flow(std::span<const WaitingPacket* const> packets, const StreamContext& context) {
+FloodSampler::Verdict FloodSampler::sample_flow(std::span<const WaitingPacket* const> packets,
+                                                const StreamContext& context) {
   flow_count_ += flow_count_ < UINT32_MAX ? 1 : 0;
   if (!is_summarizing(context)) {
-    return true;
+    return Verdict::kReported;
   }
+  const auto take_sample = [&](Table table) {
+    const bool has_space =
+        sample_counts_[table] < context.get_settings().max_unanswered_flows_per_s / kSampleRateDivisor;
+    sample_counts_[table] += has_space ? 1 : 0;
+    return has_space;
+  };
   const FloodSummaryRecord flow = summarize_flow(packets);
   const uint64_t server_key = hash_address(flow.server_address, 0);
   const Counter* const server = count_key(kServer, server_key);
   const bool is_target = server != nullptr && server->count > kMaxSampleCount;
-  Counter* scan = nullptr;
-  if (!is_target) {
-    scan =
-        count_key(kClientAndPort, hash_address(flow.client_address, uint32_t{flow.protocol} << 16 | flow.server_port));
-  } else if (const auto summary = summaries_.find(server_key);
-             summary == summaries_.end() || summary->second.server_port != flow.server_port) {
-    // The flood's own port is left out, so that its clients displace no scanner.
-    scan = count_key(kClientAndServer, hash_address(flow.client_address, server_key));
+  // The flood's own port is left out, so that its clients displace no scanner of that server.
+  if (const auto summary = is_target ? summaries_.find(server_key) : summaries_.end();
+      summary != summaries_.end() && summary->second.server_port == flow.server_port) {
+    add_to_summary(server_key, flow);
+    return Verdict::kSummarized;
   }
-  if (scan != nullptr && sample_scan(*scan)) {
-    return true;
+  const Table table = is_target ? kClientOfTarget : kClient;
+  const uint64_t client_key = hash_address(flow.client_address, 1);
+  const Counter* const client = count_key(table, client_key);
+  const bool is_scanner = client != nullptr && client->count > kMaxSampleCount;
+  if (!is_target && !is_scanner && take_sample(kServer)) {
+    return Verdict::kReported;
   }
-  const bool is_scanner = scan != nullptr && scan->count > kMaxSampleCount;
-  if (!is_target && !is_scanner &&
-      sample_count_ < context.get_settings().max_unanswered_flows_per_s / kSampleRateDivisor) {
-    ++sample_count_;
-    return true;
-  }
-  add_to_summary(is_target ? server_key : is_scanner ? hash_address(flow.client_address, 1) : 0, flow);
-  return false;
+  add_to_summary(is_target ? server_key : is_scanner ? client_key : 0, flow);
+  return (client != nullptr && client->count > 1) || take_sample(table) ? Verdict::kProbe : Verdict::kSummarized;
 }
 
 FloodSampler::Counter* FloodSampler::count_key(Table table, uint64_t key) {
@@ -97,14 +92,6 @@ FloodSampler::Counter* FloodSampler::count_key(Table table, uint64_t key) {
   }
   counter.count += counter.count < UINT8_MAX ? 1 : 0;
   return &counter;
-}
-
-bool FloodSampler::sample_scan(Counter& scan) {
-  if (scan.count == kMinScanFlowCount && scan.sample_count == 0 && scan_budget_ >= kMaxSampleCount) {
-    scan_budget_ -= kMaxSampleCount;
-    scan.sample_count = kMaxSampleCount;
-  }
-  return std::exchange(scan.sample_count, std::max(scan.sample_count - 1, 0)) > 0;
 }
 
 void FloodSampler::add_to_summary(uint64_t key, const FloodSummaryRecord& flow) {
@@ -132,18 +119,17 @@ void FloodSampler::finish_second(StreamContext& context) {
   for (auto& [key, summary] : summaries_) {
     summary.time_ns = context.get_time_ns();
     context.emit(summary);
+    context.count_anomaly(Anomaly::kFlowSummarized, summary.flow_count);
   }
   summaries_.clear();
   std::fill_n(counters_.begin(), ++second_count_ % kScanSecondCount == 0 ? counters_.size() : kTableSize, Counter{});
-  sample_count_ = 0;
-  const uint64_t rate = context.get_settings().max_unanswered_flows_per_s;
-  scan_budget_ = std::min(scan_budget_ + rate / kSampleRateDivisor, kScanBurstSecondCount * rate);
+  sample_counts_ = {};
   previous_flow_count_ = std::exchange(flow_count_, 0);
 }
 
 void FloodSampler::save(ByteWriter& writer) const {
-  writer(flow_count_, previous_flow_count_, sample_count_, second_count_, scan_budget_,
-         static_cast<uint32_t>(summaries_.size()));
+  writer(flow_count_, previous_flow_count_, sample_counts_[kServer], sample_counts_[kClient],
+         sample_counts_[kClientOfTarget], second_count_, static_cast<uint32_t>(summaries_.size()));
   writer.write(counters_.data(), get_state_bytes());
   for (const auto& [key, summary] : summaries_) {
     writer(key);
@@ -153,7 +139,8 @@ void FloodSampler::save(ByteWriter& writer) const {
 
 void FloodSampler::load(ByteReader& reader) {
   uint32_t summary_count = 0;
-  reader(flow_count_, previous_flow_count_, sample_count_, second_count_, scan_budget_, summary_count);
+  reader(flow_count_, previous_flow_count_, sample_counts_[kServer], sample_counts_[kClient],
+         sample_counts_[kClientOfTarget], second_count_, summary_count);
   reader.read(counters_.data(), get_state_bytes());
   for (uint64_t key = 0; summary_count > 0; --summary_count) {
     reader(key);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <span>
 #include <vector>
@@ -11,15 +12,19 @@ namespace eagerpipe {
 
 /// Decides which unanswered flows of a flood are still reported one by one, and sums the others for each second.
 ///
-/// Spoofed clients have one flow each, and concentrate on few servers. So one sample has the first flows of every
-/// server. A scanner repeats a port or a server, and its alert needs some dozens of those flows. The other sample
-/// admits such a scan as a whole, because a part of every scan would give no alert at all.
+/// Spoofed clients have one flow each, and concentrate on few servers. So the sample has the first flows of every
+/// server. A scanner has many flows, and the later stages count each of them for their alerts.
 class FloodSampler {
  public:
-  explicit FloodSampler(const ReassemblySettings& settings);
+  enum class Verdict : uint8_t {
+    kReported,
+    kSummarized,
+    /// It is in a summary too, and may be a scanner's.
+    kProbe,
+  };
 
-  /// Returns true if the flow of `packets`, which are not empty, must be reported. Otherwise it is in a summary.
-  bool sample_flow(std::span<const WaitingPacket* const> packets, const StreamContext& context);
+  /// `packets` are those of one flow, and not empty.
+  Verdict sample_flow(std::span<const WaitingPacket* const> packets, const StreamContext& context);
   /// Emits the summaries, and starts the next second.
   void finish_second(StreamContext& context);
 
@@ -33,22 +38,20 @@ class FloodSampler {
   void load(ByteReader& reader);
 
  private:
-  /// What the flows are counted by. The first is counted for one second, and the others for kScanSecondCount.
-  enum Table : uint8_t { kServer, kClientAndPort, kClientAndServer, kTableCount };
+  /// What the flows are counted by. The first is counted for one second, and the others for kScanSecondCount. A
+  /// flooded server's clients have their own table, so that they displace no other scanner.
+  enum Table : uint8_t { kServer, kClient, kClientOfTarget, kTableCount };
+
   static constexpr size_t kTableSize = 1U << 14;
 
   struct Counter {
     uint16_t fingerprint = 0;
     /// It saturates, and each colliding key lowers it.
-    uint8_t count = 0;
-    /// The flows that an admitted scan may still have in the sample.
-    uint8_t sample_count = 0;
+    uint16_t count = 0;
   };
 
   /// Returns the key's counter, or null if a more frequent key has its slot.
   Counter* count_key(Table table, uint64_t key);
-  /// Returns whether the flow that `scan` has just counted is sampled.
-  bool sample_scan(Counter& scan);
   void add_to_summary(uint64_t key, const FloodSummaryRecord& flow);
 
   std::vector<Counter> counters_{kTableCount * kTableSize};
@@ -56,11 +59,9 @@ class FloodSampler {
   std::map<uint64_t, FloodSummaryRecord> summaries_;
   uint32_t flow_count_ = 0;
   uint32_t previous_flow_count_ = 0;
-  /// This second's sampled flows, apart from scans.
-  uint32_t sample_count_ = 0;
+  /// This second's sampled flows, and for each table of clients its probes of clients that have not repeated yet.
+  std::array<uint32_t, kTableCount> sample_counts_{};
   uint32_t second_count_ = 0;
-  /// The flows that further scans may have.
-  uint64_t scan_budget_;
 };
 
 }  // namespace eagerpipe

@@ -5,11 +5,13 @@
 #include <optional>
 #include <vector>
 
+#include "base/paced_snapshot.h"
 #include "eagerpipe/stream.h"
 #include "stages/reassembly/flood_filter.h"
 #include "stages/reassembly/flow_table.h"
 #include "stages/reassembly/reassembly_stage.h"
 #include "stages/reassembly/stream_context.h"
+#include "stages/reassembly/tcp_connection.h"
 #include "stages/reassembly/tcp_reassembler.h"
 
 namespace eagerpipe {
@@ -23,7 +25,7 @@ inline constexpr uint64_t kClosedTimeoutNs = 30 * kSecondNs;
 /// heap gives every order that the output depends on; the hash table is never iterated.
 class FlowTracker {
  public:
-  FlowTracker(const StreamInfo& stream, StreamContext& context, const PacketObserver* observer = nullptr);
+  FlowTracker(const StreamInfo& stream, StreamContext& context);
 
   void add_packet(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns);
 
@@ -57,6 +59,10 @@ class FlowTracker {
   }
 
   void save(ByteWriter& writer) const;
+  /// As PacedSnapshotSource. `save_head` and `save_tail` write what precedes and follows the output of `save`.
+  bool begin_paced_snapshot(absl::FunctionRef<void(ByteWriter&)> save_head,
+                            absl::FunctionRef<void(ByteWriter&)> save_tail);
+  std::optional<Bytes> continue_paced_snapshot();
   void load(ByteReader& reader, uint8_t version);
   /// What version 6 snapshots end with, unless they have no flow.
   void save_flood_state(ByteWriter& writer) const;
@@ -65,6 +71,8 @@ class FlowTracker {
  private:
   /// A Flow and its share of the heap and the hash table. Eviction depends on this constant.
   static constexpr size_t kFlowStateBytes = 640;
+  /// Both copies of a SYN are retransmitted within this time.
+  static constexpr int64_t kMaxHoldNs = 5 * kSecondNs;
 
   struct Timer {
     uint64_t clock_ns = 0;
@@ -78,6 +86,21 @@ class FlowTracker {
   };
 
   static_assert(sizeof(Flow) + sizeof(Timer) + 2 * sizeof(Flow*) <= kFlowStateBytes);
+
+  /// The timers at the start of a paced snapshot, whose flows may since have been freed.
+  struct Snapshot {
+    struct Entry {
+      std::array<uint64_t, 2> order;
+      Flow* flow;
+    };
+
+    PacedSnapshot<const Flow*> progress;
+    std::vector<Entry> entries;
+  };
+
+  static std::pair<int64_t, uint32_t> get_waiting_key(const Flow& flow) {
+    return {flow.extension->early_segments.front().time_ns, flow.index};
+  }
 
   size_t get_flow_bytes() const {
     return timers_.size() * kFlowStateBytes + extension_bytes_ + flows_.get_index_bytes();
@@ -97,6 +120,8 @@ class FlowTracker {
   /// Counts a new flow, and returns whether `flood_` must see its packet.
   bool detect_flood();
   [[gnu::noinline]] void track_without_wait(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns);
+  /// Gives the later stages a flow that is only in a flood's summary, so that they can still count it as a probe.
+  void emit_probe(std::span<const WaitingPacket* const> packets);
   [[gnu::noinline]] void expire_waiting_packets(bool is_final);
   [[gnu::always_inline]] inline void add_to_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet,
                                                  const PacketOrigin& origin, int64_t time_ns);
@@ -138,8 +163,8 @@ class FlowTracker {
   void count_packet(Flow& flow, Direction direction, const DecodedPacket& packet, const PacketOrigin& origin,
                     int64_t time_ns) {
     flow.count_packet(direction, packet, origin, time_ns);
-    if (observer_ != nullptr) [[unlikely]] {
-      (*observer_)(flow, origin);
+    if (const PacketObserver* observer = context_.get_settings().observer) [[unlikely]] {
+      (*observer)(flow, origin);
     }
   }
 
@@ -149,6 +174,8 @@ class FlowTracker {
   /// Fills in a flow that has only its key, its index and its position in flows_.
   void start_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns,
                   uint32_t first_sequence_number);
+  /// As start_flow, without the FlowStartRecord.
+  void describe_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns);
   void add_datagram(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns);
   FlowSummary summarize(Flow& flow, FlowEndReason reason) const;
   void emit_flow_end(Flow& flow, FlowEndReason reason);
@@ -156,13 +183,16 @@ class FlowTracker {
   /// Ends 1/32 of the flows, or up to 1/8 if those are finished, in the order of flow_eviction.h.
   void evict_flows();
 
+  void save_counts(ByteWriter& writer) const;
+  /// Precedes a change or the removal of `flow` during a paced snapshot.
+  [[gnu::noinline]] void preserve_flow(Flow& flow);
+
   uint64_t get_deadline_ns(const Flow& flow) const;
   void set_timer(std::unique_ptr<Flow> flow);
   std::unique_ptr<Flow> pop_timer();
   void fire_timer();
 
   StreamContext& context_;
-  const PacketObserver* observer_;
   FlowTable flows_;
   /// A min-heap that owns the flows.
   std::vector<Timer> timers_;
@@ -171,12 +201,13 @@ class FlowTracker {
   TcpReassembler tcp_;
   /// With the flows' indexes, these are 0 to timers_.size() + free_indexes_.size() - 1.
   std::vector<uint32_t> free_indexes_;
-  size_t extension_bytes_ = 0;
   uint64_t first_flow_id_;
   uint64_t started_flow_count_ = 0;
   uint64_t timer_count_ = 0;
   /// When the last flow timed out, or 0.
   uint64_t timeout_clock_ns_ = 0;
+  /// Null unless a paced snapshot is in progress.
+  std::unique_ptr<Snapshot> snapshot_;
   /// Null unless there is a flood.
   std::unique_ptr<FloodFilter> flood_;
   /// The new flows less the answered ones, and less the settings' rate for each second until `unanswered_second_`.
@@ -185,6 +216,40 @@ class FlowTracker {
   uint32_t unanswered_second_ = 0;
   /// A moving average of the packets whose flow has probably left the cache. No output or snapshot depends on it.
   uint32_t cold_packet_permille_ = 0;
+  uint32_t extension_bytes_ = 0;
 };
+
+template <class Change>
+void FlowTracker::change_flow(Flow& flow, Change change) {
+  if (snapshot_ != nullptr) [[unlikely]] {
+    preserve_flow(flow);
+  }
+  const size_t own_bytes = flow.get_extension_bytes();
+  tcp_.limit_unacknowledged_bytes(extension_bytes_, own_bytes);
+  extension_bytes_ -= own_bytes;
+  if (flow.has_early_segments()) [[unlikely]] {
+    waiting_flows_.erase(get_waiting_key(flow));
+  }
+  flows_.change_flow(flow, change);
+  if (flow.has_early_segments()) [[unlikely]] {
+    waiting_flows_.emplace(get_waiting_key(flow), &flow);
+  }
+  if (const size_t size = flow.get_extension_bytes(); size > 0) {
+    extension_bytes_ += size;
+  } else {
+    flow.extension.reset();
+  }
+}
+
+void FlowTracker::add_to_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, const PacketOrigin& origin,
+                              int64_t time_ns) {
+  const Direction direction = flow.get_direction(source_index);
+  if ((flow.has_waiting_segments() || classify_segment(flow, direction, packet) != SegmentClass::kCurrentConnection) &&
+      !is_earlier_copy_of_syn(flow, direction, packet, time_ns)) [[unlikely]] {
+    add_disputed_segment(flow, source_index, packet, origin, time_ns);
+  } else {
+    track_packet(flow, source_index, packet, origin, time_ns);
+  }
+}
 
 }  // namespace eagerpipe

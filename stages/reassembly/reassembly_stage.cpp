@@ -35,11 +35,11 @@ Anomaly get_anomaly(DecodeStatus status) {
   }
 }
 
-class ReassemblyProcessor final : public StreamProcessor {
+class ReassemblyProcessor final : public StreamProcessor, public PacedSnapshotSource {
  public:
   ReassemblyProcessor(const ReassemblySettings& settings, PayloadHasher& hasher, const StreamInfo& stream,
-                      ByteView snapshot, const PacketObserver* observer)
-      : is_lane_(stream.lane_count > 1), context_(settings, hasher), flows_(stream, context_, observer) {
+                      ByteView snapshot)
+      : is_lane_(stream.lane_count > 1), context_(settings, hasher), flows_(stream, context_) {
     if (!snapshot.empty()) {
       restore(snapshot);
     }
@@ -113,14 +113,17 @@ class ReassemblyProcessor final : public StreamProcessor {
   void write_snapshot(Bytes& snapshot) const override {
     snapshot.reserve(snapshot.size() + get_state_bytes() / 2);
     ByteWriter writer(snapshot);
-    writer(kSnapshotVersion, reader_, context_);
-    fragments_.save(writer);
+    save_before_flows(writer);
     flows_.save(writer);
-    reader_.save_extension(writer);
-    held_packets_.save(writer);
-    writer(file_packet_count_);
-    flows_.save_flood_state(writer);
+    save_after_flows(writer);
   }
+
+  bool begin_paced_snapshot() override {
+    return flows_.begin_paced_snapshot([this](ByteWriter& writer) { save_before_flows(writer); },
+                                       [this](ByteWriter& writer) { save_after_flows(writer); });
+  }
+
+  std::optional<Bytes> continue_paced_snapshot() override { return flows_.continue_paced_snapshot(); }
 
   size_t get_state_bytes() const override {
     return sizeof *this + reader_.get_state_bytes() + fragments_.get_state_bytes() + flows_.get_state_bytes() +
@@ -128,6 +131,18 @@ class ReassemblyProcessor final : public StreamProcessor {
   }
 
  private:
+  void save_before_flows(ByteWriter& writer) const {
+    writer(kSnapshotVersion, reader_, context_);
+    fragments_.save(writer);
+  }
+
+  void save_after_flows(ByteWriter& writer) const {
+    reader_.save_extension(writer);
+    held_packets_.save(writer);
+    writer(file_packet_count_);
+    flows_.save_flood_state(writer);
+  }
+
   void restore(ByteView snapshot) {
     const uint8_t version = snapshot[0];
     if (version < 1 || version > kSnapshotVersion) {
@@ -401,29 +416,29 @@ class ReassemblyProcessor final : public StreamProcessor {
 
 class ReassemblyStage final : public Stage {
  public:
-  ReassemblyStage(const ReassemblySettings& settings, const PacketObserver* observer)
-      : settings_(settings), observer_(observer) {}
+  explicit ReassemblyStage(const ReassemblySettings& settings) : settings_(settings) {}
 
   std::unique_ptr<StreamProcessor> create_processor(const StreamInfo& stream, uint32_t /*pipeline_version*/,
                                                     ByteView snapshot) override {
-    return std::make_unique<ReassemblyProcessor>(settings_, hasher_, stream, snapshot, observer_);
+    return std::make_unique<ReassemblyProcessor>(settings_, hasher_, stream, snapshot);
   }
 
  private:
   ReassemblySettings settings_;
-  const PacketObserver* observer_;
   PayloadHasher hasher_;
 };
 
 }  // namespace
 
 std::unique_ptr<Stage> create_reassembly_stage(std::string_view settings_json) {
-  return std::make_unique<ReassemblyStage>(parse_reassembly_settings(settings_json), nullptr);
+  return std::make_unique<ReassemblyStage>(parse_reassembly_settings(settings_json));
 }
 
 std::unique_ptr<Stage> create_observed_reassembly_stage(const ReassemblySettings& settings,
                                                         const PacketObserver& observer) {
-  return std::make_unique<ReassemblyStage>(settings, &observer);
+  ReassemblySettings observed = settings;
+  observed.observer = &observer;
+  return std::make_unique<ReassemblyStage>(observed);
 }
 
 }  // namespace eagerpipe

@@ -28,7 +28,12 @@ ReassemblySettings parse_reassembly_settings(std::string_view settings_json) {
   reader.read_boolean("use_network_ids", settings.uses_network_ids);
   read_timeout(reader, "tcp_timeout_s", settings.tcp_timeout_ns);
   read_timeout(reader, "other_timeout_s", settings.other_timeout_ns);
-  reader.read_integer("max_state_bytes", 64U << 10, 1U << 30, settings.max_state_bytes);
+  uint64_t max_state_bytes = 0;
+  reader.read_integer("max_state_bytes", 64U << 10, 1U << 30, max_state_bytes);
+  if (max_state_bytes > 0) {
+    settings.max_state_bytes = max_state_bytes;
+    settings.max_flow_bytes = max_state_bytes / 16 * 12;
+  }
   reader.read_integer("max_unanswered_flows_per_s", 1, 1'000'000'000, settings.max_unanswered_flows_per_s);
   reader.reject_unknown();
   return settings;

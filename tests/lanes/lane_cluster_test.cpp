@@ -212,6 +212,24 @@ TEST_F(LaneClusterTest, ResultsEqualThoseOfOneProcess) {
   EXPECT_FALSE(tap_->refusal);
 }
 
+// Each lane has enough flows for its snapshots to be paced.
+TEST_F(LaneClusterTest, LargeStateSurvivesTheLossOfItsStages) {
+  schedule_.shard_log_limit_bytes *= 16;
+  start_lane_cluster();
+  set_input(2'400'000, 20'000, TrafficShape::kOnePacketFlows);
+  start_tap(600ms);
+  const auto has_large_checkpoint = [](const nlohmann::json& stream) {
+    return stream["name"] == "uplink" || stream["checkpoint_count"] > 70;
+  };
+  ASSERT_TRUE(poll_until([&] { return tap_->accepted_count > 70; }, 60s));
+  ASSERT_TRUE(poll_until([&] { return std::ranges::all_of(send_to_ingress("streams"), has_large_checkpoint); }, 35s));
+  ASSERT_FALSE(reader_->has_ended);
+  for (const char* name : {"reassembly-0", "decode-1"}) {
+    cluster_->get_node(name).stop(false);
+  }
+  expect_results();
+}
+
 class LanePipelineChangeTest : public LaneClusterTest, public ::testing::WithParamInterface<TrafficShape> {};
 
 // Slow ports stretch the lanes' results, so that routes change their version within a round.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
+#include "base/paced_snapshot.h"
 #include "capture/chunk_cutter.h"
 #include "eagerpipe/stage_testing.h"
 #include "pipeline/local_pipeline.h"
@@ -185,6 +186,78 @@ TEST(Pipeline, MirrorRepeatsNoEventAfterAClockStep) {
     add_overlapping_lookups(pcap.advance(step_s), 11, 3000, 40000);
     EXPECT_EQ(count_events(parse_events(run_pipeline(make_chunks(pcap.bytes))), "dns"), 6001) << step_s;
   }
+}
+
+TEST(Pipeline, FloodKeepsTheAlertOfEveryScan) {
+  constexpr uint32_t kVictimHost = 99;
+  constexpr uint16_t kScanCount = 400;
+  PcapBuilder pcap;
+  const auto add_syn = [&](uint32_t client, uint32_t server, uint16_t port) {
+    pcap.add(make_frame(make_ipv4(kTcp, make_tcp(40000, port, kSyn, 7, 0, ""), {client, server})));
+    pcap.fraction = (pcap.fraction + 100) % 1'000'000;
+    pcap.advance(pcap.fraction == 0 ? 1 : 0);
+  };
+  for (uint32_t round = 0, spoofed_host = 1'000'000; round < 70; ++round) {
+    for (uint16_t port = 1; port <= kScanCount; ++port) {
+      add_syn(5, 1000 + round * kScanCount + port, port);
+      add_syn(spoofed_host++, kVictimHost, 443);
+    }
+    add_syn(6, kVictimHost, 1000 + round);
+  }
+  // The single probes overflow the table of host state.
+  PipelineSpec spec = make_default_pipeline();
+  spec.stages[0].settings_json = R"({"max_unanswered_flows_per_s": 100})";
+  spec.stages[2].settings_json = R"({"max_table_entries": 4096})";
+  const Events events = parse_events(run_pipeline(make_chunks(pcap.bytes), spec));
+  std::map<uint32_t, size_t> counts_by_signature;
+  for (const nlohmann::json& event : events) {
+    if (event.at("event_type") == "alert") {
+      ++counts_by_signature[event["alert"]["signature_id"]];
+    }
+  }
+  EXPECT_THAT(counts_by_signature, ::testing::ElementsAre(std::pair(1000001, 1), std::pair(1000002, kScanCount)));
+  EXPECT_LT(count_events(events, "flow"), 1000);
+}
+
+// Between the steps, flows change, end and start, and at last the stream ends.
+TEST(Pipeline, PacedSnapshotEqualsTheStateAtItsStart) {
+  TrafficGenerator generator(1, 1e7);
+  Bytes capture(4'000'000);
+  generator.start_chunk(capture.size(), 10);
+  generator.generate(capture);
+  PcapBuilder lookups;
+  lookups.seconds = load_native<uint32_t>(&capture[24]) - 59;
+  for (uint32_t host = 1000; host < 30'000; ++host) {
+    lookups.add(make_frame(make_ipv4(kUdp, make_udp(40000, 53, "query"), {host, 2})));
+    lookups.add(make_frame(make_ipv4(kUdp, make_udp(53, 40000, "answer"), {2, host})));
+  }
+  const std::vector<TestChunk> chunks = cut_capture(lookups.bytes + std::string(to_text(capture)), 500'000);
+  std::array<size_t, 2> paced_counts{};
+  for (size_t start = 3; start < chunks.size(); ++start) {
+    LocalPipeline pipeline(make_default_pipeline(), 0, 2);
+    auto stream = pipeline.open_stream(DriverOptions().stream);
+    std::array<Bytes, 2> expected;
+    std::array<std::optional<Bytes>, 2> paced;
+    const auto get_source = [&](size_t index) {
+      return dynamic_cast<PacedSnapshotSource*>(&*stream.processors[index]);
+    };
+    for (size_t sequence = 0; !paced[0] || !paced[1]; ++sequence) {
+      for (size_t index = 0; index < 2 && sequence >= start; ++index) {
+        if (sequence == start) {
+          stream.processors[index]->write_snapshot(expected[index]);
+          paced[index] = get_source(index)->begin_paced_snapshot() ? std::nullopt : std::optional(expected[index]);
+          paced_counts[index] += paced[index] ? 0 : 1;
+        } else if (!paced[index]) {
+          paced[index] = get_source(index)->continue_paced_snapshot();
+        }
+      }
+      if (sequence < chunks.size()) {
+        pipeline.process_chunk(stream, chunks[sequence].info, to_bytes(chunks[sequence].bytes), [](ByteView) {});
+      }
+    }
+    EXPECT_TRUE(paced[0] == expected[0] && paced[1] == expected[1]) << start;
+  }
+  EXPECT_THAT(paced_counts, ::testing::Each(::testing::Ge(4)));
 }
 
 TEST(Pipeline, NamesUnknownStageType) {

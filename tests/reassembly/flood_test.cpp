@@ -29,9 +29,9 @@ class FloodTest : public ::testing::Test {
     capture_.advance(capture_.fraction == 0 ? 1 : 0);
   }
 
-  static size_t count_flows_of(const ReassemblyReport& report, uint8_t client_host) {
-    return std::ranges::count(report.flows, IpAddress{10, 0, 0, client_host},
-                              [](const ReportedFlow& flow) { return flow.identity.client_address; });
+  static size_t count_flows_of(const auto& flows, uint8_t client_host) {
+    return std::ranges::count(flows, IpAddress{10, 0, 0, client_host},
+                              [](const FlowSummary& flow) { return flow.identity.client_address; });
   }
 
   PcapBuilder capture_;
@@ -52,6 +52,7 @@ TEST_F(FloodTest, SummariesCountTheFlowsThatAreNotReported) {
     EXPECT_EQ(summary.has_several_servers + summary.has_several_ports + summary.has_several_protocols, 0);
   }
   EXPECT_EQ(flow_count, 6000);
+  EXPECT_EQ(report.anomaly_counts.at("flow.summarized"), 6000 - report.flows.size());
 }
 
 TEST_F(FloodTest, ConnectionAndLookupThatStartDuringItAreWhole) {
@@ -74,7 +75,7 @@ TEST_F(FloodTest, ConnectionAndLookupThatStartDuringItAreWhole) {
   EXPECT_EQ(report.flows[1].counters.directions[kToServer].packet_count, 2);
 }
 
-TEST_F(FloodTest, ScansBesideItKeepTheirFlows) {
+TEST_F(FloodTest, LaterStagesGetTheFlowsOfScansAndNotOfTheFlood) {
   add_flood(3000);
   for (uint16_t index = 0; index < 30; ++index) {
     capture_.add(make_frame(make_ipv4(kTcp, make_tcp(40000, 22, kSyn, 7, 0, ""), {5, 100U + index})));
@@ -83,8 +84,10 @@ TEST_F(FloodTest, ScansBesideItKeepTheirFlows) {
   }
   add_flood(3000);
   const ReassemblyReport report = reassemble(capture_.bytes, R"({"max_unanswered_flows_per_s": 700})");
-  EXPECT_EQ(count_flows_of(report, 5), 30);
-  EXPECT_GE(count_flows_of(report, 6), 25);
+  for (const uint8_t host : {5, 6}) {
+    EXPECT_EQ(count_flows_of(report.flows, host) + count_flows_of(report.summarized_flows, host), 30);
+  }
+  EXPECT_LT(report.summarized_flows.size(), 100);
 }
 
 TEST_F(FloodTest, AnsweredFlowsAndASlowerRateHaveNoSummary) {
@@ -104,7 +107,7 @@ TEST_F(FloodTest, EveryFlowIsReportedAgainAfterItsEnd) {
   for (uint16_t port = 1; port <= 300; ++port) {
     capture_.add(make_frame(make_ipv4(kTcp, make_tcp(40000, port, kSyn, 7, 0, ""), {6, kVictimHost})));
   }
-  EXPECT_EQ(count_flows_of(reassemble(capture_.bytes, kSettings), 6), 300);
+  EXPECT_EQ(count_flows_of(reassemble(capture_.bytes, kSettings).flows, 6), 300);
 }
 
 TEST_F(FloodTest, WaitingPacketsStayWithinTheirLimit) {

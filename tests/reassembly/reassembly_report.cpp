@@ -52,6 +52,8 @@ class ReportBuilder final : private StageOutput {
       report.errors.emplace_back(to_text(record.get_tail<ErrorRecord>()));
     } else if (record.type == RecordType::kFloodSummary) {
       report.summaries.push_back(record.get_body<FloodSummaryRecord>());
+    } else if (record.type == RecordType::kSummarizedFlow) {
+      report.summarized_flows.push_back(record.get_body<SummarizedFlowRecord>().summary);
     } else if (record.type == RecordType::kCaptureDrops) {
       report.dropped_packet_count += record.get_body<CaptureDropsRecord>().packet_count;
     } else if (record.type != RecordType::kTcpPosition) {

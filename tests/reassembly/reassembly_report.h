@@ -24,6 +24,7 @@ struct ReassemblyReport {
   /// In the order of their starts.
   std::vector<ReportedFlow> flows;
   std::vector<FloodSummaryRecord> summaries;
+  std::vector<FlowSummary> summarized_flows;
   std::map<std::string, uint64_t> anomaly_counts;
   std::vector<std::string> errors;
   uint64_t packet_count = 0;
