@@ -86,7 +86,8 @@ equal. A command still always has its reply's code, and a later line is never gi
 **Events repeat at most 1 KiB of a field.** The first version gave each attachment the mail's whole envelope, so that a part of 40 bytes
 could give an event of 190 KB. Review found it; the fuzzers' inputs are too short to.
 
-**`ack_reason` is the wire's.** Writing 0 would make all `smb` events equal, with a wrong value.
+**`ack_reason` is the wire's.** Writing 0 would make all `smb` events equal, with a wrong value. Suricata's `rust/src/smb/dcerpc.rs` copies only `ack_result`
+from a bind acknowledgment, so its `ack_reason` is 0 whatever the server has sent. The 95% goal stays missed for `smb` on that account.
 
 **Fuzzing** found nothing: each of the eight parsers' targets ran 5 minutes on half a core with sanitizers, from the captures' messages. That is only
 34,000 to 92,000 inputs each, because every input also passes the snapshot checks.
@@ -104,4 +105,4 @@ could give an event of 190 KB. Review found it; the fuzzers' inputs are too shor
 
 The cost is loading, not lookups, which had 5 of 16,700 profile samples for names. The rules' text is escaped into the settings' JSON, parsed as
 JSON several times and then as TOML, and each value is checked. Staying within 10% of a run of 1 GB needs a set that is built once and mapped
-from a file, outside the settings. That was not built.
+from a file, outside the settings. [Indicator sets](indicator-sets.md) do that.

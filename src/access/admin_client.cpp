@@ -55,12 +55,19 @@ std::vector<std::unique_ptr<httplib::ClientImpl>> create_http_clients(const Clie
   return clients;
 }
 
-nlohmann::json parse_response(const httplib::Response& response, const std::string& url) {
-  auto body = nlohmann::json::parse(response.body, nullptr, false);
-  if (response.status != 200 || body.is_discarded()) {
+void check_status(const httplib::Response& response, const std::string& url) {
+  if (response.status != 200) {
+    const auto body = nlohmann::json::parse(response.body, nullptr, false);
     throw Error(to_exit_code(response.status), body.contains("error")
                                                    ? body["error"].get<std::string>()
                                                    : fmt::format("{}: HTTP status {}", url, response.status));
+  }
+}
+
+nlohmann::json parse_body(const std::string& text, const std::string& url) {
+  auto body = nlohmann::json::parse(text, nullptr, false);
+  if (body.is_discarded()) {
+    throw Error(ExitCode::kFailure, fmt::format("{}: the answer is not JSON", url));
   }
   return body;
 }
@@ -75,16 +82,25 @@ ConsumerInfo parse_consumer(const nlohmann::json& consumer) {
 }  // namespace
 
 nlohmann::json AdminClient::get_json(const std::string& admin_url, const std::string& path) const {
-  return send_request(admin_url, path, nullptr);
+  return parse_body(get_bytes(admin_url, path), admin_url + path);
 }
 
 nlohmann::json AdminClient::post_json(const std::string& admin_url, const std::string& path,
                                       const nlohmann::json& arguments) const {
-  return send_request(admin_url, path, arguments.is_null() ? nlohmann::json::object() : arguments);
+  return parse_body(send_request("POST", admin_url, path, arguments.is_null() ? "{}" : arguments.dump()),
+                    admin_url + path);
 }
 
-nlohmann::json AdminClient::send_request(const std::string& admin_url, const std::string& path,
-                                         const nlohmann::json& arguments) const {
+std::string AdminClient::get_bytes(const std::string& admin_url, const std::string& path) const {
+  return send_request("GET", admin_url, path, "");
+}
+
+void AdminClient::put_bytes(const std::string& admin_url, const std::string& path, const std::string& body) const {
+  send_request("PUT", admin_url, path, body);
+}
+
+std::string AdminClient::send_request(const std::string& method, const std::string& admin_url, const std::string& path,
+                                      const std::string& body) const {
   const SigpipeBlocker sigpipe_blocker;
   const bool has_admin_credential = config_.credentials.contains(CredentialKind::kAdmin);
   std::string failure = "no name of `proxy` can be resolved";
@@ -94,10 +110,12 @@ nlohmann::json AdminClient::send_request(const std::string& admin_url, const std
     client->set_write_timeout(timeout_);
     client->set_bearer_token_auth(
         config_.get_credential(has_admin_credential ? CredentialKind::kAdmin : CredentialKind::kConsumer));
-    const httplib::Result response =
-        arguments.is_null() ? client->Get(path) : client->Post(path, arguments.dump(), "application/json");
+    httplib::Result response = method == "GET"   ? client->Get(path)
+                               : method == "PUT" ? client->Put(path, body, "application/octet-stream")
+                                                 : client->Post(path, body, "application/json");
     if (response) {
-      return parse_response(*response, admin_url + path);
+      check_status(*response, admin_url + path);
+      return std::move(response->body);
     }
     failure = describe_http_error(*client, response.error());
     if (response.error() == httplib::Error::Read) {

@@ -25,6 +25,8 @@ class AdminClient {
   nlohmann::json get_json(const std::string& admin_url, const std::string& path) const;
   nlohmann::json post_json(const std::string& admin_url, const std::string& path,
                            const nlohmann::json& arguments = nlohmann::json::object()) const;
+  std::string get_bytes(const std::string& admin_url, const std::string& path) const;
+  void put_bytes(const std::string& admin_url, const std::string& path, const std::string& body) const;
 
   /// Posts to /controller/`name` of whichever controller leads, and waits through an election. `answer_timeout` is for
   /// a request that takes the leader longer than the client's timeout.
@@ -38,9 +40,9 @@ class AdminClient {
   void delete_consumer(const std::string& name) const;
 
  private:
-  /// A null `arguments` selects GET.
-  nlohmann::json send_request(const std::string& admin_url, const std::string& path,
-                              const nlohmann::json& arguments) const;
+  /// Returns the body of a successful answer.
+  std::string send_request(const std::string& method, const std::string& admin_url, const std::string& path,
+                           const std::string& body) const;
 
   ClientConfig config_;
   Duration timeout_;

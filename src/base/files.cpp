@@ -18,6 +18,9 @@ namespace eagerpipe {
 std::string read_file(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
   std::string content;
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(path, error);
+  content.reserve(error ? 0 : size);
   for (std::array<char, 16U << 10> buffer; file.read(buffer.data(), buffer.size()).gcount() > 0;) {
     content.append(buffer.data(), file.gcount());
   }

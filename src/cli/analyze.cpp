@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <unistd.h>
 
+#include "base/diagnostics.h"
 #include "base/error.h"
 #include "capture/chunk_cutter.h"
 #include "capture/input_reader.h"
@@ -15,6 +16,7 @@
 #include "cli/standard_output.h"
 #include "pipeline/lane_pipeline.h"
 #include "pipeline/pipeline_config.h"
+#include "stages/classification/classification_stage.h"
 
 namespace eagerpipe {
 namespace {
@@ -25,6 +27,9 @@ struct AnalyzeOptions {
   std::string path;
   std::string stream_name;
   std::string config_path;
+  std::string tenant = "default";
+  /// Each is NAME=FILE.
+  std::vector<std::string> indicator_sets;
   uint32_t chunk_bytes = kDefaultChunkBytes;
   uint16_t lane_count = 1;
 };
@@ -68,16 +73,39 @@ std::string get_stream_name(const AnalyzeOptions& options) {
   return options.stream_name.empty() ? base_name : options.stream_name;
 }
 
+/// As in a cluster, a set that is not given is empty.
+void add_indicator_sets(const std::vector<std::string>& assignments, PipelineSpec& pipeline) {
+  const auto stage = std::ranges::find_if(pipeline.stages, &StageSpec::is_classification);
+  const std::set<std::string> tested_names =
+      stage != pipeline.stages.end() ? list_tested_set_names(stage->settings_json) : std::set<std::string>();
+  std::set<std::string> missing_names = tested_names;
+  for (const std::string& assignment : assignments) {
+    const std::string name = assignment.substr(0, assignment.find('='));
+    if (name == assignment || !tested_names.contains(name)) {
+      throw Error(ExitCode::kUsage,
+                  fmt::format("--indicators {:?} is invalid; expected NAME=FILE, with a NAME that a rule of --config "
+                              "tests, as in dest_ip.in_set = \"NAME\"",
+                              assignment));
+    }
+    stage->indicator_sets.push_back({.name = name, .file_name = assignment.substr(name.size() + 1)});
+    missing_names.erase(name);
+  }
+  for (const std::string& name : missing_names) {
+    print_diagnostic("eagerpipe: a rule tests the set {0}, which is empty without --indicators {0}=FILE\n", name);
+  }
+}
+
 void run_analyze(const AnalyzeOptions& options) {
   check_round_bytes(options.lane_count, options.chunk_bytes);
   ResultPrinter printer;
   const LocalPipeline::ResultHandler print_result = [&](ByteView part) { printer.print(part); };
-  const StreamInfo stream_info{.tenant = "default", .name = get_stream_name(options)};
+  const StreamInfo stream_info{.tenant = options.tenant, .name = get_stream_name(options)};
   std::optional<LocalPipeline> pipeline;
   std::optional<LanePipeline> lanes;
   try {
-    const PipelineSpec spec =
+    PipelineSpec spec =
         options.config_path.empty() ? make_default_pipeline() : read_pipeline_config(options.config_path);
+    add_indicator_sets(options.indicator_sets, spec);
     if (options.lane_count > 1) {
       lanes.emplace(spec, stream_info, options.lane_count, print_result);
     } else {
@@ -134,6 +162,10 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   add_lane_option(*command, options->lane_count);
   command->add_option("--stream", options->stream_name, "Stream name in the results; default: the file's base name");
   command->add_option("--config", options->config_path, "TOML file with [[pipeline.stages]] tables");
+  command->add_option("--indicators", options->indicator_sets, "An indicator set for the rules; may be repeated")
+      ->type_name("NAME=FILE")
+      ->allow_extra_args(false);
+  command->add_option("--tenant", options->tenant, "Tenant in the results, and for the rules")->capture_default_str();
   command->callback([options] { run_analyze(*options); });
 });
 

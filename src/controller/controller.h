@@ -138,7 +138,7 @@ class Controller : private MapStoreHandler {
   /// Throws, or else calls `reply` or keeps it.
   void execute_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
                        const ReplyHandler& reply);
-  void propose_pipeline(const nlohmann::json& arguments, const ReplyHandler& reply);
+  void propose_pipeline(PipelineSpec pipeline, const ReplyHandler& reply);
   void advance_pipeline_request();
   /// Throws Error (kUnavailable) unless the draft is known to be the cluster's only map.
   void require_established_map() const;

@@ -5,6 +5,7 @@
 
 #include "access/credentials.h"
 #include "controller/controller.h"
+#include "controller/indicator_edits.h"
 #include "controller/map_edits.h"
 #include "controller/map_history.h"
 #include "controller/partition_repair.h"
@@ -90,7 +91,8 @@ void Controller::handle_request(std::string_view name, const nlohmann::json& arg
 
 void Controller::execute_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
                                  const ReplyHandler& reply) {
-  if (name == "status" || name == "recover" || name == "apply_pipeline" || name == "list_tenants") {
+  if (name == "status" || name == "recover" || name == "apply_pipeline" || name == "set_indicators" ||
+      name == "list_tenants") {
     require_administrator(caller);
   }
   if (name == "status") {
@@ -106,7 +108,10 @@ void Controller::execute_request(std::string_view name, const nlohmann::json& ar
     return queue_reply(list_tenants(draft_, membership_), {}, reply);
   }
   if (name == "apply_pipeline") {
-    return propose_pipeline(arguments, reply);
+    return propose_pipeline(parse_next_pipeline(draft_.pipelines.back(), arguments), reply);
+  }
+  if (name == "set_indicators") {
+    return propose_pipeline(change_indicator_set(draft_, arguments), reply);
   }
   const uint64_t previous_version = draft_.version;
   nlohmann::json body = edit_map(draft_, name, arguments, caller, loop_.get_wall_time_s());
@@ -146,8 +151,7 @@ void Controller::queue_reply(nlohmann::json body, RequiredMap saved_map, ReplyHa
   send_replies();
 }
 
-void Controller::propose_pipeline(const nlohmann::json& arguments, const ReplyHandler& reply) {
-  PipelineSpec pipeline = parse_next_pipeline(draft_.pipelines.back(), arguments);
+void Controller::propose_pipeline(PipelineSpec pipeline, const ReplyHandler& reply) {
   if (pipeline_request_) {
     throw Error(ExitCode::kUnavailable, "the stage nodes are validating another pipeline");
   }

@@ -7,6 +7,7 @@
 
 #include "access/credentials.h"
 #include "base/error.h"
+#include "controller/indicator_edits.h"
 #include "controller/map_store.h"
 #include "controller/secret_edits.h"
 #include "controller/tenant_edits.h"
@@ -211,6 +212,9 @@ json edit_map(ClusterMap& map, std::string_view name, const json& arguments, con
   }
   if (name == "retire_secrets") {
     return retire_secrets(map, arguments);
+  }
+  if (name == "list_indicators") {
+    return list_indicators(map);
   }
   if (name == "list_refusals") {
     return list_refusals(map);

@@ -60,6 +60,9 @@ PipelineSpec parse_next_pipeline(const PipelineSpec& current, const nlohmann::js
                             "change, and the path of a plugin",
                             current.version));
   }
+  for (size_t index = 0; index < pipeline.stages.size(); ++index) {
+    pipeline.stages[index].indicator_sets = current.stages[index].indicator_sets;
+  }
   const nlohmann::json timeout_s = arguments.value("call_timeout_s", nlohmann::json(current.call_timeout_s));
   if (!timeout_s.is_number_integer() || timeout_s < 1 || timeout_s > PipelineSpec::kMaxCallTimeoutS) {
     throw Error(ExitCode::kBadInput,

@@ -15,10 +15,11 @@ namespace {
 
 using nlohmann::json;
 
-/// A pipeline with its rules and model.
+/// A pipeline with its rules and model, or an indicator set.
 constexpr size_t kMaxAdministratorBodyBytes = 64U << 20;
 constexpr size_t kMaxTenantBodyBytes = 16U << 10;
 constexpr size_t kMaxBodyDepth = 16;
+constexpr std::string_view kIndicatorPrefix = "/indicators/";
 
 HttpResponse make_json_response(const json& body, unsigned status = 200) {
   return {body.dump(-1, ' ', false, json::error_handler_t::replace), status};
@@ -131,8 +132,9 @@ json describe_control_plane(Node& node) {
 
 }  // namespace
 
-AdminServer::AdminServer(Node& node)
+AdminServer::AdminServer(Node& node, IndicatorStore& indicators)
     : node_(node),
+      indicators_(indicators),
       server_(node.get_config().admin_bind_address, node.get_config().tls,
               std::bind_front(&AdminServer::find_route, this), format_error) {
   const Address& address = node.get_config().admin_bind_address;
@@ -160,6 +162,9 @@ HttpRoute AdminServer::find_route(const HttpRequestHead& head) {
     return {.answer = [handler](const std::string& /*body*/) { return handler(); }};
   }
   const PeerIdentity caller = authenticate(head);
+  if (head.path.starts_with(kIndicatorPrefix)) {
+    return find_indicator_route(head, caller);
+  }
   const bool is_tenant = caller.kind == CredentialKind::kConsumer && is_consumer_request(head.path);
   if (!is_tenant) {
     require_administrator(caller);
@@ -170,6 +175,24 @@ HttpRoute AdminServer::find_route(const HttpRequestHead& head) {
             return handler ? make_json_response(handler(parse_arguments(body)))
                            : make_json_response({{"error", "this node has no such request"}}, 404);
           }};
+}
+
+HttpRoute AdminServer::find_indicator_route(const HttpRequestHead& head, const PeerIdentity& caller) {
+  if (caller.kind != CredentialKind::kNode || head.method != "GET") {
+    require_administrator(caller);
+  }
+  const auto answer = [this, method = head.method,
+                       digest = head.path.substr(kIndicatorPrefix.size())](const std::string& body) {
+    if (method == "GET") {
+      return HttpResponse{indicators_.read_set(digest), 200, "application/octet-stream"};
+    }
+    if (method != "PUT" && method != "POST") {
+      return make_json_response({{"error", "this node has no such request"}}, 404);
+    }
+    method == "PUT" ? indicators_.write_set(digest, body) : indicators_.fetch_set(digest);
+    return make_json_response(json::object());
+  };
+  return {CallerClass::kAdministrator, kMaxAdministratorBodyBytes, answer};
 }
 
 std::function<HttpResponse()> AdminServer::find_public_handler(const HttpRequestHead& head) {

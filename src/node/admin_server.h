@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/http_server.h"
+#include "node/indicator_store.h"
 #include "node/node.h"
 
 namespace eagerpipe {
@@ -9,11 +10,12 @@ namespace eagerpipe {
 class AdminServer {
  public:
   /// Throws Error if the address cannot be bound.
-  explicit AdminServer(Node& node);
+  AdminServer(Node& node, IndicatorStore& indicators);
 
  private:
   /// Throws Error unless the caller may make the request.
   HttpRoute find_route(const HttpRequestHead& head);
+  HttpRoute find_indicator_route(const HttpRequestHead& head, const PeerIdentity& caller);
   /// These return null for an unknown request.
   std::function<HttpResponse()> find_public_handler(const HttpRequestHead& head);
   std::function<nlohmann::json(const nlohmann::json& arguments)> find_handler(const HttpRequestHead& head,
@@ -23,6 +25,7 @@ class AdminServer {
   PeerIdentity authenticate(const HttpRequestHead& head);
 
   Node& node_;
+  IndicatorStore& indicators_;
   HttpServer server_;
 };
 

@@ -113,6 +113,32 @@ json summarize_archives(const json& shards) {
   return summary;
 }
 
+/// These two return a factory whose stages find their indicator sets in the node's data directory.
+StageCreator locate_indicator_sets(StageCreator create, const NodeConfig& config) {
+  return [create = std::move(create), directory = config.get_indicator_directory()](StageSpec spec) {
+    spec.indicator_directory = directory;
+    return create(spec);
+  };
+}
+
+SandboxFactory locate_indicator_sets(SandboxFactory create, const NodeConfig& config) {
+  return [create = std::move(create), directory = config.get_indicator_directory()](SandboxSetup setup,
+                                                                                    Sandbox::ResultHandler handler) {
+    setup.stage.indicator_directory = directory;
+    return create(setup, std::move(handler));
+  };
+}
+
+/// A stream's child process has its own copy of each set, so it gets only those that apply to it.
+SandboxFactory select_tenant_sets(SandboxFactory create) {
+  return [create = std::move(create)](SandboxSetup setup, Sandbox::ResultHandler handler) {
+    std::erase_if(setup.stage.indicator_sets, [&](const IndicatorSetSpec& set) {
+      return !set.tenant.empty() && set.tenant != setup.stream.tenant;
+    });
+    return create(setup, std::move(handler));
+  };
+}
+
 /// Gives a caller of the admin API the defaults of a configuration file.
 json complete_pipeline_request(json arguments) {
   json& stages = arguments.at("stages");
@@ -136,7 +162,8 @@ Node::Node(NodeConfig config, std::function<void()> request_restart)
       incarnation_(std::stoull(generate_random_hex(sizeof incarnation_), nullptr, 16)),
       emulator_(config_.emulator.port_rates_mbit_s.empty() ? nullptr
                                                            : std::make_unique<LinkEmulator>(config_.emulator)),
-      agent_thread_("agent", config_, emulator_.get()) {
+      agent_thread_("agent", config_, emulator_.get()),
+      validator_(locate_indicator_sets(agent_sandboxes_.get_factory(), config_)) {
   if (const std::string problem = find_congestion_control_problem(config_.congestion_control); !problem.empty()) {
     spdlog::warn("the system's TCP congestion control applies instead of {}: {}", config_.congestion_control, problem);
   }
@@ -208,14 +235,15 @@ void Node::start_shard(ShardThread& owner, uint16_t index) {
     spdlog::warn("packets.limit_bytes is 0, so the packets in {} neither expire nor are served", archive.string());
   }
   owner.shard.emplace(
-      ShardEnvironment{loop,
-                       owner.thread.get_network(),
-                       owner.disk.get(),
-                       owner.store.get(),
-                       create_stage,
-                       {&owner.call_slot, owner.sandboxes.get_factory(), true},
-                       config_.has_archive() ? open_archive_directory(loop, get_log_directory(config_, index))
-                                             : ArchiveEnvironment{}},
+      ShardEnvironment{
+          loop,
+          owner.thread.get_network(),
+          owner.disk.get(),
+          owner.store.get(),
+          locate_indicator_sets(create_stage, config_),
+          {&owner.call_slot, select_tenant_sets(locate_indicator_sets(owner.sandboxes.get_factory(), config_)), true},
+          config_.has_archive() ? open_archive_directory(loop, get_log_directory(config_, index))
+                                : ArchiveEnvironment{}},
       config_, index, incarnation_);
   if (!config_.is_memory_preallocated) {
     owner.buffer_cache_timer.emplace(loop, [&owner] {
@@ -359,7 +387,8 @@ json Node::call_controller(const std::string& name, const json& arguments, const
         shard.get_controller()->handle_request(name, request, caller,
                                                [promise](AdminReply reply) { promise->set_value(std::move(reply)); });
       });
-  AdminReply reply = wait_for_result(promise->get_future(), name == "apply_pipeline" ? 90s : 5s);
+  AdminReply reply =
+      wait_for_result(promise->get_future(), name == "apply_pipeline" || name == "set_indicators" ? 90s : 5s);
   if (reply.status != ExitCode::kSuccess) {
     throw Error(reply.status, reply.body["error"]);
   }

@@ -82,7 +82,7 @@ class Node {
   std::list<ShardThread> shards_;
   LoopThread agent_thread_;
   SandboxLauncher agent_sandboxes_{agent_thread_.get_loop()};
-  SandboxValidator validator_{agent_sandboxes_.get_factory()};
+  SandboxValidator validator_;
   std::unique_ptr<Disk> agent_disk_;
   std::optional<NodeAgent> agent_;
   std::optional<PortMonitor> port_monitor_;

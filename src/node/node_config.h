@@ -87,6 +87,7 @@ struct NodeConfig {
 
   /// The settings that have defaults.
   void visit_settings(SettingVisitor& visitor);
+  std::filesystem::path get_indicator_directory() const { return data_directory / "indicators"; }
   bool has_log() const { return role == kIngressRole || role == kSinkRole; }
   bool has_archive() const { return role == kIngressRole && archive.is_enabled(); }
   bool has_stage() const { return !has_log() && role != kControllerRole; }

@@ -62,7 +62,8 @@ class CommandSlot {
 /// Returns whether the node must start again.
 bool run_incarnation(NodeConfig& config, CommandSlot& commands) {
   Node node(config, [&commands] { commands.post_command(Command::kRestart); });
-  std::optional<AdminServer> admin_server(std::in_place, node);
+  std::optional<IndicatorStore> indicators(std::in_place, node);
+  std::optional<AdminServer> admin_server(std::in_place, node, *indicators);
   spdlog::info("node {} runs as {}; shard count {}", config.name, config.role, node.get_config().shard_count);
   Command command = Command::kRun;
   for (SecretFollower secrets(config, node); command == Command::kRun;
@@ -71,6 +72,7 @@ bool run_incarnation(NodeConfig& config, CommandSlot& commands) {
   }
   if (command == Command::kRestart) {
     admin_server.reset();
+    indicators.reset();
     node.stop_for_restart();
     return true;
   }

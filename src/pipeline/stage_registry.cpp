@@ -6,6 +6,7 @@
 
 #include <fmt/format.h>
 
+#include "pipeline/indicator_loader.h"
 #include "pipeline/plugin_loader.h"
 #include "stages/classification/classification_stage.h"
 #include "stages/decode/decode_stage.h"
@@ -19,8 +20,10 @@ std::unique_ptr<Stage> create_stage(const StageSpec& spec) {
   if (spec.is_plugin()) {
     return load_plugin(spec.type).create_stage(spec.settings_json);
   }
+  if (spec.is_classification()) {
+    return create_classification_stage(spec.settings_json, load_indicator_sets(spec));
+  }
   static const std::map<std::string_view, StageFactory> kFactories{
-      {"classification", create_classification_stage},
       {"decode", create_decode_stage},
       {"feature_extraction", create_feature_extraction_stage},
       {"reassembly", create_reassembly_stage},
@@ -29,9 +32,9 @@ std::unique_ptr<Stage> create_stage(const StageSpec& spec) {
   if (const auto factory = kFactories.find(spec.type); factory != kFactories.end()) {
     return factory->second(spec.settings_json);
   }
-  throw std::invalid_argument(
-      fmt::format("unknown stage type \"{}\"; a plugin's path ends in .so, and the built-in types are {}", spec.type,
-                  fmt::join(std::views::keys(kFactories), ", ")));
+  throw std::invalid_argument(fmt::format(
+      "unknown stage type \"{}\"; a plugin's path ends in .so, and the built-in types are classification, {}",
+      spec.type, fmt::join(std::views::keys(kFactories), ", ")));
 }
 
 }  // namespace eagerpipe

@@ -133,6 +133,11 @@ struct MapDelta {
     }
     serialize_appended(archive, tenants, erasure);
     serialize_appended(archive, secret_expiry_times_s);
+    for (auto& [index, pipeline] : pipelines.changes) {
+      for (StageSpec& stage : pipeline.stages) {
+        serialize_appended(archive, stage.indicator_sets);
+      }
+    }
   }
 
   struct Extensions {

@@ -20,7 +20,8 @@ struct SandboxSetup {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(stage, stream, stream.lane_index, stream.lane_count, pipeline_version, call_timeout_s);
+    archive(stage, stage.indicator_sets, stage.indicator_directory, stream, stream.lane_index, stream.lane_count,
+            pipeline_version, call_timeout_s);
   }
 };
 

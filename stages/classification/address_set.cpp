@@ -16,17 +16,20 @@ AddressRange AddressRange::from_address(ByteView address) {
   return {{be64toh(words[0]), be64toh(words[1])}, static_cast<uint8_t>(8 * address.size()), address.size() == 16};
 }
 
-std::optional<AddressRange> AddressRange::parse(const std::string& text) {
-  const size_t slash = text.find('/');
-  const bool is_ipv6 = text.find(':') != std::string::npos;
-  Bytes address(is_ipv6 ? 16 : 4);
+std::optional<AddressRange> AddressRange::parse(std::string_view text) {
+  const std::string_view host = text.substr(0, text.find('/'));
+  const bool is_ipv6 = host.find(':') != std::string_view::npos;
+  const size_t size = is_ipv6 ? 16 : 4;
   const std::optional<size_t> bit_count =
-      slash == std::string::npos ? 8 * address.size() : parse_integer<size_t>(std::string_view(text).substr(slash + 1));
-  if (!bit_count || *bit_count > 8 * address.size() ||
-      inet_pton(is_ipv6 ? AF_INET6 : AF_INET, text.substr(0, slash).c_str(), address.data()) != 1) {
+      host.size() == text.size() ? 8 * size : parse_integer<size_t>(text.substr(host.size() + 1));
+  std::array<char, INET6_ADDRSTRLEN> terminated_host{};
+  std::array<uint8_t, 16> address{};
+  if (!bit_count || *bit_count > 8 * size ||
+      host.copy(terminated_host.data(), terminated_host.size() - 1) < host.size() ||
+      inet_pton(is_ipv6 ? AF_INET6 : AF_INET, terminated_host.data(), address.data()) != 1) {
     return std::nullopt;
   }
-  return from_address(address).widen_to(*bit_count);
+  return from_address(ByteView(address).first(size)).widen_to(*bit_count);
 }
 
 AddressRange AddressRange::widen_to(uint8_t bit_count) const {

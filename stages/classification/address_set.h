@@ -20,7 +20,7 @@ struct AddressRange {
   /// `address` has 4 or 16 bytes.
   static AddressRange from_address(ByteView address);
   /// Parses an address or a CIDR range.
-  static std::optional<AddressRange> parse(const std::string& text);
+  static std::optional<AddressRange> parse(std::string_view text);
 
   /// Returns the range of `bit_count` <= prefix_bits that includes this one.
   AddressRange widen_to(uint8_t bit_count) const;

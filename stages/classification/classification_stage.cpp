@@ -25,6 +25,7 @@ struct Classifier {
   std::optional<XgboostModel> model;
   std::vector<std::string> model_labels;
   uint32_t max_suppression_entries = 0;
+  absl::flat_hash_map<std::string, TenantIndicators> indicators;
 
   JsonWriter json;
   FlowIdentityWriter identity_writer;
@@ -66,7 +67,10 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
  public:
   ClassificationProcessor(Classifier& classifier, const StreamInfo& stream, uint32_t pipeline_version,
                           ByteView snapshot)
-      : classifier_(classifier), pipeline_version_(pipeline_version) {
+      : classifier_(classifier),
+        pipeline_version_(pipeline_version),
+        tenant_(stream.tenant),
+        indicators_(classifier.indicators.at(classifier.indicators.contains(tenant_) ? tenant_ : "")) {
     const uint8_t version = snapshot.empty() ? kSnapshotVersion : std::clamp<uint8_t>(snapshot[0], 1, kSnapshotVersion);
     read_snapshot(snapshot, version, [this](ByteReader& reader) { reader(last_alerts_); });
     // The snapshot may be from a pipeline version with other rules. An entry without a rule keeps its lifetime.
@@ -172,7 +176,9 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
     const RuleInput input{.identity = event.identity,
                           .app_protocol = event.app_protocol,
                           .fields = fields,
-                          .has_tunnel_entropy = event.has_tunnel_entropy != 0};
+                          .has_tunnel_entropy = event.has_tunnel_entropy != 0,
+                          .tenant = tenant_,
+                          .indicators = &indicators_};
     write_alerts(event.event_type, input, event.time_ns, nullptr, output);
   }
 
@@ -182,7 +188,9 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
     RuleInput input{.identity = summary.identity,
                     .app_protocol = record.flow.app_protocol,
                     .features = &record.features,
-                    .has_tunnel_entropy = record.flow.has_tunnel_entropy != 0};
+                    .has_tunnel_entropy = record.flow.has_tunnel_entropy != 0,
+                    .tenant = tenant_,
+                    .indicators = &indicators_};
     const Classification classification = classifier_.classify(input);
     if (has_event) {
       const std::string_view name = record.flow.is_final() ? "flow" : "flow_update";
@@ -267,6 +275,8 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
 
   Classifier& classifier_;
   uint32_t pipeline_version_;
+  std::string tenant_;
+  const TenantIndicators& indicators_;
   /// The JSON members that name the stream.
   std::string stream_members_;
   /// For each suppression key, the time and the signature_id of its last alert. The lifetime is that rule's suppress_s.
@@ -305,9 +315,7 @@ void complete_model_labels(size_t class_count, std::vector<std::string>& labels)
   }
 }
 
-}  // namespace
-
-std::unique_ptr<Stage> create_classification_stage(std::string_view settings_json) {
+Classifier create_classifier(std::string_view settings_json) {
   std::vector<std::string> model_labels;
   uint32_t max_suppression_entries = 1U << 16;
   SettingsReader reader("classification", settings_json);
@@ -324,8 +332,23 @@ std::unique_ptr<Stage> create_classification_stage(std::string_view settings_jso
     model.emplace(*model_text, revision);
   }
   complete_model_labels(model ? model->get_class_count() : 0, model_labels);
-  return std::make_unique<ClassificationStage>(
-      Classifier{RuleSet(rules, revision, model_labels), std::move(model), model_labels, max_suppression_entries});
+  return {RuleSet(rules, revision, model_labels), std::move(model), model_labels, max_suppression_entries};
+}
+
+}  // namespace
+
+std::unique_ptr<Stage> create_classification_stage(std::string_view settings_json,
+                                                   const std::vector<NamedIndicatorSet>& indicator_sets) {
+  Classifier classifier = create_classifier(settings_json);
+  classifier.indicators = group_indicators_by_tenant(indicator_sets);
+  return std::make_unique<ClassificationStage>(std::move(classifier));
+}
+
+std::set<std::string> list_tested_set_names(std::string_view settings_json) {
+  // Large rules and models take long to parse.
+  return settings_json.find("in_set") == std::string_view::npos
+             ? std::set<std::string>()
+             : create_classifier(settings_json).rules.list_set_names();
 }
 
 std::string add_classification_revision(std::string_view settings_json) {

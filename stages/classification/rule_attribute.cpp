@@ -29,6 +29,10 @@ RuleValue get_app_protocol(const RuleInput& input, size_t /*index*/) {
   return get_enumerator_name(kAppProtocolNames, input.app_protocol);
 }
 
+RuleValue get_tenant(const RuleInput& input, size_t /*index*/) {
+  return input.tenant;
+}
+
 RuleValue get_label(const RuleInput& input, size_t /*index*/) {
   return input.label;
 }
@@ -128,6 +132,7 @@ std::string_view RuleAttribute::get_dns_type() const {
 
 std::optional<RuleAttribute> RuleAttribute::find(std::string_view name, EventType event_type, bool is_alert_rule) {
   std::vector<RuleAttribute> attributes{
+      {"tenant", Type::kText, get_tenant},
       {"flow_id", Type::kNumber, get_flow_id},
       {"src_ip", Type::kAddress, get_address<&FlowIdentity::client_address>},
       {"src_port", Type::kNumber, get_port<&FlowIdentity::client_port>},

@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "eagerpipe/analysis_records.h"
+#include "stages/classification/tenant_indicators.h"
 
 namespace eagerpipe {
 
@@ -15,6 +16,8 @@ struct RuleInput {
   std::string_view label;
   double score = 0;
   bool has_tunnel_entropy = false;
+  std::string_view tenant;
+  const TenantIndicators* indicators = nullptr;
 };
 
 /// Missing, a number, text, or an IP address. The views point into the RuleInput.

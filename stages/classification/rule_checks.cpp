@@ -4,6 +4,7 @@
 #include <map>
 #include <ranges>
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include "stages/classification/flow_identity.h"
@@ -357,6 +358,26 @@ std::string find_operand_error(const RuleAttribute& attribute, Test test, const 
   return cause.empty() ? cause : fmt::format("\"{}\" is no value of {}: {}", operand, attribute.get_name(), cause);
 }
 
+std::string find_set_error(const RuleAttribute& attribute, Test test, std::string_view set_name,
+                           const ClassificationRange& range) {
+  const bool is_name = attribute.get_format() == RuleAttribute::Format::kHostName;
+  const bool is_free_text = attribute.get_type() == RuleAttribute::Type::kText &&
+                            attribute.get_format() == RuleAttribute::Format::kPlain &&
+                            list_values(attribute, range).empty();
+  if (!is_name &&
+      (test == Test::kDomainInSet || !(is_free_text || attribute.get_type() == RuleAttribute::Type::kAddress))) {
+    return fmt::format("{} is no {}, so no indicator set has its values", attribute.get_name(),
+                       test == Test::kDomainInSet ? "host name" : "address, host name or hash");
+  }
+  const auto is_name_character = [](char letter) {
+    return absl::ascii_isalnum(letter) || letter == '_' || letter == '-';
+  };
+  if (set_name.empty() || !std::ranges::all_of(set_name, is_name_character)) {
+    return fmt::format("{:?} is no name of an indicator set: expected letters, digits, '_' or '-'", set_name);
+  }
+  return {};
+}
+
 std::string find_indicator_error(const RuleAttribute& attribute, Test test, std::string_view operand) {
   constexpr auto kDefangedParts = std::to_array<std::string_view>(
       {"[.]", "(.)", "{.}", "[dot]", "(dot)", "{dot}", "[:]", "[://]", "hxxp://", "hxxps://"});
@@ -397,7 +418,10 @@ std::string find_contradiction(std::span<const RuleCondition> conditions, const 
     groups[condition.get_attribute().get_name()].push_back(&condition);
   }
   for (const auto& [name, group] : groups) {
-    if (!can_match(group, range)) {
+    // An indicator set can have any value.
+    Conditions fixed_conditions = group;
+    std::erase_if(fixed_conditions, [](const RuleCondition* condition) { return !condition->get_set_names().empty(); });
+    if (!fixed_conditions.empty() && !can_match(fixed_conditions, range)) {
       return fmt::format("no value of {} satisfies all of its conditions", name);
     }
     const std::string_view dns_type = group.front()->get_attribute().get_dns_type();

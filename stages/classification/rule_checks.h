@@ -31,4 +31,8 @@ std::string find_protocol_contradiction(std::span<const RuleCondition> condition
 /// Like find_operand_error, for what lists of indicators leave in a value: line ends, quotes and defanged dots.
 std::string find_indicator_error(const RuleAttribute& attribute, RuleCondition::Test test, std::string_view operand);
 
+/// For a test of the indicator set `set_name`.
+std::string find_set_error(const RuleAttribute& attribute, RuleCondition::Test test, std::string_view set_name,
+                           const ClassificationRange& range);
+
 }  // namespace eagerpipe

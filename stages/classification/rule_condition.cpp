@@ -14,7 +14,8 @@ RuleCondition::RuleCondition(RuleAttribute attribute, Test test, bool is_negated
       is_negated_(is_negated),
       matches_missing_(is_negated && revision != SettingsRevision::kOriginal),
       numbers_(std::move(operands.numbers)),
-      addresses_(std::move(operands.addresses)) {
+      addresses_(std::move(operands.addresses)),
+      set_names_(std::move(operands.set_names)) {
   const auto format = revision == SettingsRevision::kOriginal ? RuleAttribute::Format::kPlain : attribute.get_format();
   if (format == RuleAttribute::Format::kHostName && (test == Test::kIs || test == Test::kSuffix)) {
     normalize_host_names(operands.texts);
@@ -66,6 +67,34 @@ bool RuleCondition::matches_number(double number) const {
     default:
       return std::ranges::binary_search(numbers_, number);
   }
+}
+
+bool RuleCondition::is_in_any_set(const RuleInput& input) const {
+  return std::ranges::any_of(set_names_, [&](const std::string& name) {
+    const auto sets = input.indicators->find(name);
+    return sets != input.indicators->end() && std::ranges::any_of(sets->second, [&](const auto& set) {
+             return is_in_set(attribute_.get_value(input), *set);
+           });
+  });
+}
+
+bool RuleCondition::is_in_set(const RuleValue& value, const IndicatorSet& set) const {
+  if (const auto* const address = std::get_if<ByteView>(&value)) {
+    return set.contains_address(AddressRange::from_address(*address));
+  }
+  const auto* const text = std::get_if<std::string_view>(&value);
+  if (text == nullptr) {
+    return false;
+  }
+  // A client may name a host by its address, an IPv6 one in brackets.
+  if (attribute_.get_format() == RuleAttribute::Format::kHostName) {
+    const bool has_brackets = text->starts_with('[') && text->ends_with(']');
+    const std::string_view host = has_brackets ? text->substr(1, text->size() - 2) : *text;
+    if (const auto address = AddressRange::parse(host); address && host.find('/') == std::string_view::npos) {
+      return set.contains_address(*address);
+    }
+  }
+  return set.contains_text(*text, test_ == Test::kDomainInSet);
 }
 
 TextSet::Match RuleCondition::find_match(std::string_view text) const {

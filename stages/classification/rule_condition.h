@@ -15,13 +15,14 @@ namespace eagerpipe {
 /// A negated test is the exact opposite of the test, so a missing value passes it.
 class RuleCondition {
  public:
-  enum class Test : uint8_t { kIs, kMin, kMax, kPrefix, kSuffix, kContains };
+  enum class Test : uint8_t { kIs, kMin, kMax, kPrefix, kSuffix, kContains, kInSet, kDomainInSet };
 
-  /// The list of the attribute's type has the operands.
+  /// The list of the attribute's type has the operands, unless they are indicator sets.
   struct Operands {
     std::vector<double> numbers;
     std::vector<std::string> texts;
     AddressSet addresses;
+    std::vector<std::string> set_names;
   };
 
   RuleCondition(RuleAttribute attribute, Test test, bool is_negated, Operands operands, SettingsRevision revision);
@@ -34,8 +35,13 @@ class RuleCondition {
   const TextSet& get_texts() const { return texts_; }
   const AddressSet& get_addresses() const { return addresses_; }
   bool has_wildcards() const { return !wildcard_suffixes_.is_empty(); }
+  /// Empty unless it tests indicator sets. Only `matches` applies then.
+  const std::vector<std::string>& get_set_names() const { return set_names_; }
 
   bool matches(const RuleInput& input) const {
+    if (!set_names_.empty()) {
+      return is_in_any_set(input) != is_negated_;
+    }
     return attribute_.get_format() == RuleAttribute::Format::kAppProtocol
                ? matching_app_protocols_[static_cast<uint8_t>(input.app_protocol)]
                : matches_value(attribute_.get_value(input));
@@ -49,6 +55,8 @@ class RuleCondition {
   /// Removes trailing dots, and moves the names with a wildcard that need their own set.
   void normalize_host_names(std::vector<std::string>& names);
   bool matches_number(double number) const;
+  bool is_in_any_set(const RuleInput& input) const;
+  bool is_in_set(const RuleValue& value, const IndicatorSet& set) const;
 
   RuleAttribute attribute_;
   Test test_;
@@ -60,6 +68,7 @@ class RuleCondition {
   /// Each host name of kIs that starts with "*.", without the asterisk.
   TextSet wildcard_suffixes_;
   AddressSet addresses_;
+  std::vector<std::string> set_names_;
   /// The result for each AppProtocol. Most conditions test it, and comparing its name would cost far more.
   std::bitset<UINT8_MAX + 1> matching_app_protocols_;
 };

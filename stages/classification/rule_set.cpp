@@ -41,6 +41,10 @@ constexpr auto kOperators = std::to_array<Operator>({
     {"not_suffix", Test::kSuffix, true, Type::kText},
     {"contains", Test::kContains, false, Type::kText},
     {"not_contains", Test::kContains, true, Type::kText},
+    {"in_set", Test::kInSet, false},
+    {"not_in_set", Test::kInSet, true},
+    {"domain_in_set", Test::kDomainInSet, false, Type::kText},
+    {"not_domain_in_set", Test::kDomainInSet, true, Type::kText},
 });
 
 template <class... Arguments>
@@ -136,7 +140,11 @@ RuleCondition parse_condition(const RuleAttribute& attribute, std::string_view o
   require(!elements.empty(), node, "the list for {} is empty", name);
   RuleCondition::Operands operands;
   for (const toml::node* const element : elements) {
-    if (attribute.get_type() == Type::kNumber) {
+    if (found->test == Test::kInSet || found->test == Test::kDomainInSet) {
+      operands.set_names.push_back(to_string(*element, operator_name));
+      const std::string error = find_set_error(attribute, found->test, operands.set_names.back(), scope.range);
+      require(error.empty(), *element, "{}", error);
+    } else if (attribute.get_type() == Type::kNumber) {
       operands.numbers.push_back(to_number(*element, name));
       scope.require_no_error(find_operand_error(attribute, found->test, operands.numbers.back(), scope.range),
                              *element);
@@ -358,6 +366,20 @@ RuleSet::RuleSet(const std::optional<std::string>& toml_text, SettingsRevision r
       }
     }
   }
+}
+
+std::set<std::string> RuleSet::list_set_names() const {
+  std::set<std::string> names;
+  const auto add_names = [&](const auto& rules) {
+    for (const auto& rule : rules) {
+      for (const RuleCondition& condition : rule.conditions) {
+        names.insert(condition.get_set_names().begin(), condition.get_set_names().end());
+      }
+    }
+  };
+  add_names(label_rules_);
+  std::ranges::for_each(alert_rules_, add_names);
+  return names;
 }
 
 const LabelRule& RuleSet::find_label(const RuleInput& input) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include <absl/container/flat_hash_map.h>
 
 #include "stages/classification/rule_condition.h"
@@ -38,6 +40,9 @@ class RuleSet {
   std::span<const AlertRule> get_alert_rules(EventType event_type) const {
     return alert_rules_[static_cast<size_t>(event_type)];
   }
+
+  /// Those of the indicator sets that the rules test.
+  std::set<std::string> list_set_names() const;
 
   /// Returns nothing if no rule has `signature_id`.
   std::optional<uint32_t> find_suppress_s(uint32_t signature_id) const {

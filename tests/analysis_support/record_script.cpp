@@ -15,7 +15,7 @@ constexpr size_t kMaxChunkCount = 64;
 std::array<std::unique_ptr<Stage>, 3> create_stages(const AnalysisSettings& settings) {
   return {create_decode_stage(settings.decode.dump()),
           create_feature_extraction_stage(settings.feature_extraction.dump()),
-          create_classification_stage(settings.classification.dump())};
+          create_classification_stage(settings.classification.dump(), settings.indicator_sets)};
 }
 
 }  // namespace

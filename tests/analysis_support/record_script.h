@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "eagerpipe/stage_testing.h"
+#include "stages/classification/tenant_indicators.h"
 
 namespace eagerpipe {
 
@@ -50,6 +51,7 @@ struct AnalysisSettings {
   nlohmann::json decode = nlohmann::json::object();
   nlohmann::json feature_extraction = nlohmann::json::object();
   nlohmann::json classification = nlohmann::json::object();
+  std::vector<NamedIndicatorSet> indicator_sets;
 };
 
 using Events = std::vector<nlohmann::json>;

@@ -3,6 +3,7 @@
 #include "base/files.h"
 #include "eagerpipe/analysis_records.h"
 #include "stages/classification/classification_stage.h"
+#include "stages/classification/indicator_list.h"
 #include "tests/analysis_support/protocol_messages.h"
 #include "tests/analysis_support/record_script.h"
 
@@ -515,6 +516,30 @@ TEST(Alerts, AreRefusedWithWhatAListOfIndicatorsLeavesInAValue) {
   }
   EXPECT_EQ(get_error(make_settings(make_alert_rule("dns", "rrname = 'Printer (2)._ipp._tcp.local'"))), "");
   EXPECT_EQ(get_error(make_settings(make_alert_rule("http", "hostname.prefix = '${jndi'"))), "");
+}
+
+TEST(Rules, TestsIndicatorSetsOnlyWhereTheyCanMatch) {
+  const auto get_rule_error = [](const std::string& event_type, const std::string& conditions) {
+    return get_error(make_settings(make_alert_rule(event_type, conditions)));
+  };
+  EXPECT_EQ(get_rule_error("flow", "dest_ip = { in_set = 'a', not_in_set = 'b', is = '10.0.0.0/8' }"), "");
+  EXPECT_EQ(get_rule_error("tls", "sni = { domain_in_set = 'a', is = 'a.test' }, ja3.hash.in_set = 'a'"), "");
+  EXPECT_EQ(get_rule_error("fileinfo", "sha256.in_set = ['a', 'b']"), "");
+  for (const char* conditions : {"dest_port.in_set = 'a'", "proto.in_set = 'a'", "app_proto.in_set = 'a'",
+                                 "url.in_set = 'a'", "http_user_agent.domain_in_set = 'a'"}) {
+    EXPECT_THAT(get_rule_error("http", conditions), ::testing::HasSubstr("no indicator set has its values"));
+  }
+  EXPECT_THAT(get_rule_error("flow", "dest_ip.in_set = 'feed.txt'"),
+              ::testing::HasSubstr("no name of an indicator set"));
+}
+
+TEST(Rules, FindsAServerNameOrItsAddressInASet) {
+  AnalysisSettings settings{.classification = make_settings(make_alert_rule("tls", "sni.domain_in_set = 'a'"))};
+  settings.indicator_sets = {
+      {"", "a", std::make_shared<IndicatorSet>(compile_indicator_list("bad.test\n192.0.2.0/24"))}};
+  const Events events = AnalysisPipeline(settings).run(
+      make_client_hello_script({"www.bad.test", "good.test", "192.0.2.7", "192.0.3.7", ""}));
+  EXPECT_EQ(collect_values(events, "alert", "/alert/matched/sni"), R"(["www.bad.test", "192.0.2.7"])"_json);
 }
 
 }  // namespace
