@@ -53,6 +53,7 @@ const CaptureTable::Blocks* CaptureTable::find_blocks(PartitionId partition, con
 
 bool CaptureTable::store_progress(const NextChunk& chunk, const CaptureProgress& progress) {
   std::vector<CaptureRecord> added;
+  added.reserve(progress.prefixes.size());
   for (const CapturePrefix& prefix : progress.prefixes) {
     added.push_back({prefix, chunk.generation, chunk.sequence, progress.byte_count});
   }
