@@ -5,7 +5,7 @@
 namespace eagerpipe::bench {
 namespace {
 
-constexpr size_t kPoolBytes = 128U << 20;
+constexpr size_t kPoolBytes = 256U << 20;
 
 }  // namespace
 

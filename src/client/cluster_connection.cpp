@@ -9,6 +9,8 @@ namespace eagerpipe {
 namespace {
 
 constexpr size_t kPoolBytes = 128U << 20;
+/// One link may have a ninth of it in flight, which is 5.6 Gb/s over a round trip of 40 ms.
+constexpr size_t kTapPoolBytes = 256U << 20;
 /// A cluster that has never answered is probably not running.
 constexpr Duration kFirstContactTimeout = 10s;
 constexpr Duration kSharedMapInterval = 50ms;
@@ -25,7 +27,7 @@ ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind 
       proxy_network_(config.proxies.empty() ? nullptr
                                             : std::make_unique<ProxyNetwork>(
                                                   loop_, *tls_network_, tcp_network_.get_resolver(), config.proxies)),
-      pool_(kPoolBytes, false),
+      pool_(kind == CredentialKind::kTap ? kTapPoolBytes : kPoolBytes, false),
       transport_(loop_, get_outermost_network(), pool_, {}, config.get_credential(kind)),
       shared_map_(shared_map),
       timeout_(timeout),

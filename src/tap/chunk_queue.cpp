@@ -6,8 +6,10 @@
 namespace eagerpipe {
 namespace {
 
-/// For each of up to kMaxWindowCount lanes. A round is accepted only after its lanes' stages.
+/// For each lane, within the two counts below. A round is accepted only after its lanes' stages, and a distant stream
+/// has over 20 MB in flight.
 constexpr size_t kMaxBytes = 32U << 20;
+constexpr uint16_t kMinWindowCount = 2;
 constexpr uint16_t kMaxWindowCount = 16;
 /// A stream reads ahead of its sending by this many chunks, or by one if its pending bytes exceed the threshold.
 constexpr uint64_t kMaxReadAheadCount = 64;
@@ -25,7 +27,7 @@ void ChunkQueue::reset(const StreamPosition& position) {
 
 bool ChunkQueue::needs_chunk() const {
   const uint64_t read_ahead_count = position_.next_sequence - unstarted_sequence_;
-  return byte_count_ < kMaxBytes * std::min(lane_count_, kMaxWindowCount) &&
+  return byte_count_ < kMaxBytes * std::clamp(lane_count_, kMinWindowCount, kMaxWindowCount) &&
          read_ahead_count < (byte_count_ < kReadAheadThresholdBytes ? kMaxReadAheadCount : 1);
 }
 
