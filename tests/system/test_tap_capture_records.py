@@ -141,3 +141,18 @@ def test_generation_without_records_is_reported(cluster: Cluster, directory: Pat
     cluster.run("send", "--stream", directory.name, directory / "1.pcap")
     write_capture(directory, 0)
     assert "is repeated" in cluster.run("send", directory).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="the directory's reader counts a removed file without asking for its record")
+def test_removed_file_that_another_host_has_sent_is_no_drop(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
+    names = write_capture(directory, 0, 5000) + write_capture(directory, 1)
+    cluster.down()
+    tap = cluster.start("send", "--follow", "--spool-bytes", 65_536, *make_other_host_arguments(directory))
+    wait_until(lambda: list_segments(tmp_path / "other", names[0]), "the first file is partly spooled")
+    tap.kill()
+    tap.wait()
+    cluster.up()
+    cluster.run("send", directory)
+    (directory / "0.pcap").unlink()
+    cluster.run("send", *make_other_host_arguments(directory), check=False)
+    assert read_delivery(cluster).dropped_count == 0
