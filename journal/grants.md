@@ -94,6 +94,15 @@ receiver had always renewed the limit by the time that the request arrived. A se
 | Ingress ports have 10 ms of delay | 0.66 | 1.4 to 1.9 |
 | Stage ports have 5 ms | 1.14 | 1.7 to 2.6 |
 
-**The target of 80% is missed.** The distant tap is still short of link credit, at 13 MB: a tenant gets only a part of the reserve's room. Four times the
-pool gave 2.6 Gb/s, and the next limit was not isolated. The simulator's sockets hold 2 MiB, and Linux's send buffers 4 MiB by default. Twice the tap's pool, and a
-longer target queue per path, gained nothing. Asking for the bytes in flight at any size cost a heavy peer among 400 two thirds of its rate, so it starts at 1 MiB.
+Three limits were then within 20% of each other, so raising any one gained nothing. With the tap 40 ms away:
+
+| Socket buffers, MiB | The tap's pool | An ingress shard's pool | Gb/s |
+| --- | --- | --- | --- |
+| 2 | 512 | 1,024 | 2.6 |
+| 4 | 128 | 256 | 2.6 |
+| 4 | 256 | 256 | 2.7 |
+| 4 | 256 | 384 | 4.2 |
+| 4 | 256 | 512 | 5.0 |
+
+A link may hold a ninth of the tap's pool, which is now 256 MiB. Ingress promises one tenant about 5% of its pool, which protects the others and stays. Renewing the credit
+before half of it is used gained nothing. Asking for the bytes in flight at any size cost a heavy peer among 400 two thirds of its rate, so it starts at 1 MiB.
