@@ -70,6 +70,7 @@ identifier by which other notes cite it.
 - [Slow holders](slow-holders.md)
 - [Gray failures that last](gray-failures.md)
 - [Validating and pruning pipeline versions](pipeline-versions.md)
+- [Decoding rules for damaged and mirrored traffic](decoding-rules.md)
 - [Sets of a million indicators](indicator-sets.md)
 - [Revoking credentials](revoking-credentials.md)
 - [Rotating the cluster secret](secret-rotation.md)
