@@ -38,7 +38,7 @@ written, and `smb.id`, a counter that each further event here shifts.
 
 Suricata discards packets whose IP length is 0 because of segmentation offload, such as frames 28 and 35 of `offload-tso-smb`. Those
 give further `krb5` events and the session setups here. SMB uploads and compound requests, form uploads and RDP's `connect_request` were not compared with
-Suricata. Tests cover them with built messages; SMB's rename and deletion and RDP's failure have no test.
+Suricata. Tests cover them with built messages; RDP's failure has no test.
 
 ## File hashes
 

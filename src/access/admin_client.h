@@ -13,6 +13,9 @@
 
 namespace eagerpipe {
 
+/// For a request that makes a pipeline version. It is longer than the leader waits for the stage nodes.
+inline constexpr Duration kPipelineAnswerTimeout = 100s;
+
 /// Thread-safe. Methods throw Error: kUnreachable without an answer, kUnavailable if no controller leads,
 /// kAccessDenied, or kBadInput with the server's message if the request is wrong.
 class AdminClient {

@@ -19,8 +19,6 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kTransferTimeout = 30s;
-/// Longer than the leader waits for the stage nodes.
-constexpr Duration kAnswerTimeout = 100s;
 constexpr size_t kMaxReportedLineCount = 5;
 
 struct IndicatorOptions {
@@ -99,7 +97,7 @@ void distribute_set(const AdminClient& client, const std::string& stage_role, co
 }
 
 void change_set(const AdminClient& client, const json& arguments) {
-  const json answer = client.call_controller("set_indicators", arguments, kAnswerTimeout);
+  const json answer = client.call_controller("set_indicators", arguments, kPipelineAnswerTimeout);
   print_diagnostic("pipeline version {} is current; each stream changes to it at its next checkpoint\n",
                    answer.at("pipeline_version").get<uint32_t>());
 }

@@ -10,9 +10,6 @@
 namespace eagerpipe {
 namespace {
 
-/// Longer than the leader waits for the stage nodes.
-constexpr Duration kAnswerTimeout = 100s;
-
 struct PipelineOptions {
   std::filesystem::path cluster;
   std::filesystem::path path;
@@ -31,7 +28,7 @@ void apply_pipeline(const PipelineOptions& options) {
   const nlohmann::json answer =
       AdminClient(load_client_config(options.cluster))
           .call_controller("apply_pipeline", {{"stages", stages}, {"call_timeout_s", pipeline.call_timeout_s}},
-                           kAnswerTimeout);
+                           kPipelineAnswerTimeout);
   print_diagnostic("pipeline version {} is current; each stream changes to it at its next checkpoint\n",
                    answer["pipeline_version"].get<uint32_t>());
 }

@@ -20,6 +20,8 @@ constexpr Duration kReloadInterval = 500ms;
 struct ProxyOptions {
   std::filesystem::path cluster;
   std::vector<Address> bind_addresses;
+  /// That of the user nobody.
+  uint32_t user_id = 65534;
   std::filesystem::path output;
   std::string reload_command;
 };
@@ -33,7 +35,7 @@ void follow_map(ClusterConnection& connection, const ProxyOptions& options) {
     if (map.version == loaded_version) {
       return;
     }
-    if (std::string text = format_haproxy_config(map, options.bind_addresses); text != loaded_text) {
+    if (std::string text = format_haproxy_config(map, options.bind_addresses, options.user_id); text != loaded_text) {
       write_private_file(options.output, text);
       if (std::system(options.reload_command.c_str()) != 0) {
         print_diagnostic("eagerpipe: the command {:?} of --follow has failed\n", options.reload_command);
@@ -61,7 +63,8 @@ void write_proxy_config(const ProxyOptions& options) {
   if (!options.reload_command.empty()) {
     return follow_map(connection, options);
   }
-  const std::string text = format_haproxy_config(wait_for_current_map(connection), options.bind_addresses);
+  const std::string text =
+      format_haproxy_config(wait_for_current_map(connection), options.bind_addresses, options.user_id);
   if (options.output.empty()) {
     fmt::print("{}", text);
   } else {
@@ -75,6 +78,9 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   CLI::App* const config = proxy->add_subcommand("config", "Write a configuration for HAProxy");
   add_cluster_option(*config, options->cluster);
   add_address_option(*config, "--bind", options->bind_addresses, "Where the proxy listens")->required();
+  config
+      ->add_option("--uid", options->user_id, "The user and group of the workers; 0 if HAProxy is not started as root")
+      ->capture_default_str();
   CLI::Option* const output = config->add_option("--output", options->output, "Default: stdout");
   config
       ->add_option("--follow", options->reload_command,

@@ -135,6 +135,17 @@ bool is_tenant_known(const AdminClient& client, const TenantCommandOptions& opti
          std::ranges::any_of(list_ingress_items(client, "streams").items, has_stream);
 }
 
+/// Any change of the sets drops all those of deleted tenants.
+void delete_indicator_sets(const AdminClient& client, const std::string& tenant) {
+  const json sets = client.call_controller("list_indicators").at("sets");
+  if (const auto set =
+          std::ranges::find(sets, tenant, [](const json& entry) { return entry["tenant"].get<std::string>(); });
+      set != sets.end()) {
+    client.call_controller("set_indicators", {{"tenant", tenant}, {"name", set->at("name")}, {"digest", ""}},
+                           kPipelineAnswerTimeout);
+  }
+}
+
 void delete_tenant(const TenantCommandOptions& options) {
   const AdminClient client(load_client_config(options.cluster));
   // A mistyped name would be retired, and the real tenant would seem to be gone.
@@ -144,6 +155,7 @@ void delete_tenant(const TenantCommandOptions& options) {
                             options.name));
   }
   client.call_controller("delete_tenant", {{"name", options.name}});
+  delete_indicator_sets(client, options.name);
   if (!options.is_waiting) {
     return print_diagnostic("tenant {} is deleted; `tenant list` shows when its data is erased\n", options.name);
   }

@@ -17,7 +17,9 @@ constexpr std::string_view kHeader =
     R"(# Written by `eagerpipe proxy config`. TLS ends at the nodes, so the proxy has no key and sees no data.
 global
   tune.bufsize 65536
+)";
 
+constexpr std::string_view kDefaults = R"(
 defaults
   mode tcp
   option splice-auto
@@ -81,8 +83,12 @@ std::map<Address, Address> list_routes(const ClusterMap& map) {
 
 }  // namespace
 
-std::string format_haproxy_config(const ClusterMap& map, const std::vector<Address>& bind_addresses) {
+std::string format_haproxy_config(const ClusterMap& map, const std::vector<Address>& bind_addresses, uint32_t user_id) {
   std::string text(kHeader);
+  if (user_id != 0) {
+    text += fmt::format("  uid {0}\n  gid {0}\n", user_id);
+  }
+  text += kDefaults;
   for (const Address& address : bind_addresses) {
     text += fmt::format("  bind {}\n", format_haproxy_address(address));
   }

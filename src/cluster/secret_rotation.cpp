@@ -120,9 +120,6 @@ void set_secret_overlap(const std::filesystem::path& cluster, Duration overlap) 
   if (generation == 0) {
     throw Error(ExitCode::kBadInput, "the cluster has no previous secret; `secret rotate` has not finished");
   }
-  if (get_secret_generation(client.get_config().get_credential(CredentialKind::kAdmin)) < generation) {
-    throw Error(ExitCode::kAccessDenied, "the admin credential is of a previous secret; renew it first");
-  }
   retire_secrets(client, generation, overlap);
 }
 

@@ -66,7 +66,9 @@ PipelineSpec change_indicator_set(const ClusterMap& map, const nlohmann::json& a
 }
 
 nlohmann::json list_indicators(const ClusterMap& map) {
-  const StageSpec& stage = get_classification_stage(map);
+  const StageSpec none;
+  const StageSpec& stage =
+      map.pipelines.back().find_classification_stage() != nullptr ? get_classification_stage(map) : none;
   nlohmann::json sets = nlohmann::json::array();
   for (const IndicatorSetSpec& set : stage.indicator_sets) {
     sets.push_back(

@@ -211,7 +211,7 @@ json edit_map(ClusterMap& map, std::string_view name, const json& arguments, con
     return remove_node(map, arguments.at("name"), wall_time_s);
   }
   if (name == "retire_secrets") {
-    return retire_secrets(map, arguments);
+    return retire_secrets(map, arguments, wall_time_s);
   }
   if (name == "list_indicators") {
     return list_indicators(map);

@@ -9,9 +9,11 @@
 
 namespace eagerpipe {
 
-nlohmann::json retire_secrets(ClusterMap& map, const nlohmann::json& arguments) {
+nlohmann::json retire_secrets(ClusterMap& map, const nlohmann::json& arguments, int64_t wall_time_s) {
   const size_t generation = arguments.at("generation");
-  const int64_t expiry_time_s = arguments.at("expiry_time_s");
+  const uint32_t overlap_s = arguments.at("overlap_s");
+  // The present second has already begun.
+  const int64_t expiry_time_s = wall_time_s + overlap_s + (overlap_s > 0 ? 1 : 0);
   std::vector<int64_t>& times = map.secret_expiry_times_s;
   if (generation == 0 || generation < times.size()) {
     throw Error(ExitCode::kBadInput,

@@ -8,8 +8,8 @@
 
 namespace eagerpipe {
 
-/// Makes the secrets before `generation` expire at `expiry_time_s`. Only the newest of them can be given more time.
-nlohmann::json retire_secrets(ClusterMap& map, const nlohmann::json& arguments);
+/// Makes the secrets before `generation` expire in `overlap_s`. Only the newest of them can be given more time.
+nlohmann::json retire_secrets(ClusterMap& map, const nlohmann::json& arguments, int64_t wall_time_s);
 
 /// All that `map` says against credentials.
 nlohmann::json list_refusals(const ClusterMap& map);

@@ -102,17 +102,11 @@ void check_credential_id(const ClusterIdentity& cluster, const std::string& id) 
   }
 }
 
-/// Adds the time of expiry, by this node's clock. `credential` is the caller's, and has been verified.
-json complete_retirement(const CredentialAuthority& authority, std::string_view credential, json arguments) {
-  // A holder of an earlier secret must not extend its own time.
-  if (const size_t generation = arguments.at("generation");
-      authority.find_signing_generation(credential) < generation) {
+/// A holder of an earlier secret must not extend its own time.
+void require_generation(const CredentialAuthority& authority, std::string_view credential, size_t generation) {
+  if (authority.find_signing_generation(credential) < generation) {
     throw Error(ExitCode::kAccessDenied, fmt::format("this request needs a credential of generation {}", generation));
   }
-  const uint32_t overlap_s = arguments.at("overlap_s");
-  // The present second has already begun.
-  arguments["expiry_time_s"] = std::time(nullptr) + overlap_s + (overlap_s > 0 ? 1 : 0);
-  return arguments;
 }
 
 json describe_control_plane(Node& node) {
@@ -246,10 +240,10 @@ std::function<json(const json&)> AdminServer::find_handler(const HttpRequestHead
       if (name == "revoke_credential") {
         check_credential_id(node_.get_config().cluster, arguments.at("id"));
       }
-      return node_.call_controller(
-          name,
-          name == "retire_secrets" ? complete_retirement(node_.get_authority(), credential, arguments) : arguments,
-          caller);
+      if (name == "retire_secrets") {
+        require_generation(node_.get_authority(), credential, arguments.at("generation"));
+      }
+      return node_.call_controller(name, arguments, caller);
     }
     if (target == "faults") {
       node_.inject_fault(name, arguments);

@@ -243,6 +243,27 @@ TEST(Smb, HashesReadsThatCompleteOutOfOrderOrOverlap) {
                 "fuid": "00000009-0000-0000-0000-000000000000"})"_json);
 }
 
+TEST(Smb, ReportsARenameAndADeletion) {
+  const auto make_set_info = [](uint64_t message_id, uint64_t information_class, const std::string& value) {
+    return make_frame({make_smb_message(
+        17, 0, message_id, {{2, 2, information_class}, {4, 4, value.size()}, {8, 2, 160}, {16, 8, 9}}, value)});
+  };
+  const std::string rename = std::string(16, '\0') + encode_little_endian(10, 4) + encode_utf16("b.txt");
+  const std::vector<Segment> segments{make_frame({kCreate}),
+                                      make_frame({make_create_response(0)}),
+                                      make_set_info(2, 0x0a01, rename),
+                                      make_frame({make_smb_message(17, kResponse, 2, {}, "", 0xc0000022)}),
+                                      make_set_info(3, 0x0d01, "\1"),
+                                      make_frame({make_smb_message(17, kResponse, 3, {})})};
+  const json events = collect_values(decode_tcp_flow(445, segments, "smb"), "smb", "/smb");
+  ASSERT_EQ(events.size(), 3U);
+  EXPECT_EQ(events[1]["rename"], R"({"from": "a.exe", "to": "b.txt"})"_json);
+  EXPECT_EQ(events[1]["status"], "STATUS_ACCESS_DENIED");
+  EXPECT_EQ(events[2]["filename"], "a.exe");
+  EXPECT_EQ(events[2]["access"], "delete on close");
+  EXPECT_EQ(events[2]["status"], "STATUS_SUCCESS");
+}
+
 TEST(Smb, FollowsTheFileOfACompoundRequest) {
   const auto list_uploads = [](uint64_t earlier_size, uint64_t second_offset) {
     const auto make_write = [](uint64_t offset, const std::string& data) {

@@ -112,6 +112,8 @@ def test_each_tenant_has_its_own_sets(cluster: Cluster, tmp_path: Path) -> None:
     ]:
         assert cluster.run("indicator", *arguments, input=text, check=False).returncode == ExitCode.BAD_INPUT
     assert json.loads(cluster.run("indicator", "list", "--format", "json").stdout) == listing
+    cluster.run("tenant", "delete", "acme")
+    assert json.loads(cluster.run("indicator", "list", "--format", "json").stdout) == listing[1:]
 
 
 def test_replay_has_the_set_of_its_pipeline_version(cluster: Cluster) -> None:

@@ -152,7 +152,10 @@ def test_nodes_with_their_own_cluster_files(cluster: Cluster, tmp_path: Path, ca
 def test_node_stops_if_its_map_has_retired_its_secret(cluster: Cluster, tmp_path: Path) -> None:
     old_file = shutil.copy(cluster.directory / "cluster.toml", tmp_path / "old.toml")
     old_path = issue_credential(cluster, "consumer", "old")
+    old_administrator = shutil.copy(cluster.directory / "client.toml", tmp_path / "administrator.toml")
     cluster.run("secret", "rotate")
+    result = run_eagerpipe("secret", "expire", "--cluster", old_administrator, "--overlap-s", 10**9, check=False)
+    assert result.returncode == ExitCode.ACCESS_DENIED and "generation 1" in result.stderr
     middle_path = issue_credential(cluster, "consumer", "middle")
     cluster.run("secret", "rotate", "--overlap-s", 3600)
     # The second rotation has also shortened the first one's overlap.
