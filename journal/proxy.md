@@ -41,3 +41,14 @@ durations were 3.1 to 4.9 s directly and 3.6 to 4.3 s with the chosen settings, 
 | **Both** | 0.63, 0.60, 0.54 |
 
 One core thus forwards about 13 Gb/s. Wrong guess: splicing would halve the cost; on loopback it shows no gain by itself.
+
+## Failover
+
+The longest gap between a stream's results, with a chunk every 100 ms, when the proxy in use fails; three times each on two busy cores:
+
+| The proxy is | 20 streams of `send` | A Python tap |
+| --- | --- | --- |
+| Killed | 0.19, 0.24, 0.28 s | 0.16, 0.22, 0.20 s |
+| Paused | 1.8, 2.6, 2.6 s | 3.2, 3.2, 3.2 s |
+
+The reader used the same proxy. A paused one costs the clients' timeouts for a silent link.

@@ -1,6 +1,8 @@
-// Any text as an XGBoost model, if it starts with a brace, or else as rules: it is refused, or it can be evaluated.
+// Any text as an XGBoost model, if it starts with a brace, or else as an indicator list and as rules: it is
+// refused, or it can be evaluated.
 #include <cmath>
 
+#include "stages/classification/indicator_list.h"
 #include "stages/classification/rule_set.h"
 #include "stages/classification/xgboost_model.h"
 
@@ -16,9 +18,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       }
       return 0;
     }
+    const auto set = std::make_shared<IndicatorSet>(compile_indicator_list(text, [](const std::string&) {}));
+    set->contains_text(text, true);
+    const TenantIndicators indicators{{"a", {set}}};
     const RuleSet rules(std::string(text), SettingsRevision::kCurrent, {});
     const FlowIdentity identity;
-    const RuleInput input{.identity = identity, .features = &features};
+    const RuleInput input{.identity = identity, .features = &features, .indicators = &indicators};
     rules.find_label(input);
     for (const AlertRule& rule : rules.get_alert_rules(EventType::kFlow)) {
       matches_all(rule.conditions, input);

@@ -181,3 +181,15 @@ def test_renews_only_what_the_cluster_has_issued(cluster: Cluster) -> None:
         assert cluster.run("credential", "renew", argument, check=False).returncode == exit_code
     assert list(list_credentials(cluster)) == [get_id(path), get_id(other_path)]
     assert cluster.run("secret", "expire", "--overlap-s", 0, check=False).returncode == ExitCode.BAD_INPUT
+
+
+def test_controller_that_has_missed_the_rotation_stops_leading(cluster: Cluster, tmp_path: Path) -> None:
+    old_file = shutil.copy(cluster.directory / "cluster.toml", tmp_path / "old.toml")
+    old_path = issue_credential(cluster, "consumer", "old")
+    cluster.kill("controller-2")
+    cluster.run("secret", "rotate", "--overlap-s", 0)
+    cluster.kill("controller-0", "controller-1")
+    node = start_node(cluster, "controller-2", f"node.cluster_file={old_file}")
+    assert node.wait(TIMEOUT_S) == ExitCode.BAD_CONFIGURATION
+    cluster.up()
+    assert read_as(old_path) == ExitCode.ACCESS_DENIED
