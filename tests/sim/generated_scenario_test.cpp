@@ -89,6 +89,12 @@ TEST(KnownIssue, FailureBesideNearlyFullStagePortsKeepsTheStallLimit) {
   expect_timing_dependent_failure([&] { EXPECT_LE(stall_s, 10); });
 }
 
+// Two of four ingress nodes get 1 to 2% of their port rate.
+TEST(KnownIssue, TwoHoldersWithVerySlowPortsKeepTheStallLimit) {
+  const double stall_s = measure_metric(generate_scenario(41'000'203).scenario, "max_stall_s");
+  expect_timing_dependent_failure([&] { EXPECT_LE(stall_s, 10); });
+}
+
 TEST(ScenarioJudgeTest, TellsHighLatencyFromABrokenPromise) {
   GeneratedScenario generated;
   generated.scenario = generated.reference = create_single_path_scenario();
