@@ -1,4 +1,5 @@
-# Alert rules for a Prometheus job named "eagerpipe" that scrapes /metrics of every node.
+# Alert rules for a Prometheus job named "eagerpipe" that scrapes /metrics of every node. Give the job an admin
+# credential, or else the labels `tenant` and `consumer` have aliases.
 groups:
   - name: eagerpipe
     rules:
@@ -43,10 +44,10 @@ groups:
         annotations:
           summary: "{{ $value }} streams of {{ $labels.instance }} get no results"
       - alert: EagerpipeTapsRefused
-        expr: sum(rate(eagerpipe_ingress_busy_reply_total[1m])) > 0
+        expr: sum(rate(eagerpipe_tenant_busy_reply_total[1m]) - rate(eagerpipe_tenant_quota_reply_total[1m])) > 0
         for: 2m
         annotations:
-          summary: "Ingress answers busy"
+          summary: "Ingress answers busy, for another reason than a quota"
       - alert: EagerpipeStageSaturated
         expr: rate(eagerpipe_stage_busy_seconds_total[2m]) / eagerpipe_node_shards > 0.85
         for: 5m
@@ -86,14 +87,29 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanize }} days"
       - alert: EagerpipeTapGone
-        expr: sum(eagerpipe_ingress_disconnected_stream) > 0
+        expr: sum by (tenant) (eagerpipe_tenant_disconnected_tap) > 0
         for: 5m
         annotations:
-          summary: "{{ $value }} open streams have no tap; `eagerpipe stream list` names them"
-      - alert: EagerpipePacketsDropped
-        expr: sum(increase(eagerpipe_ingress_dropped_packet_total[10m])) > 0
+          summary: "{{ $value }} open streams of {{ $labels.tenant }} have no tap; `eagerpipe tap list` names them"
+      - alert: EagerpipeTapSilent
+        expr: sum by (tenant) (eagerpipe_tenant_silent_tap) > 0
+        for: 5m
         annotations:
-          summary: "Taps have dropped packets; see chunk.dropped_packet_count in the results"
+          summary: "{{ $value }} taps of {{ $labels.tenant }} are connected, but capture no packet"
+      - alert: EagerpipeSpoolFilling
+        expr: sum by (tenant) (eagerpipe_tenant_full_spool) > 0
+        for: 1m
+        annotations:
+          summary: "{{ $value }} spools of {{ $labels.tenant }} are over 80% full, so their taps will drop packets"
+      - alert: EagerpipePacketsDropped
+        expr: sum by (tenant) (increase(eagerpipe_tenant_dropped_packet_total[10m])) > 0
+        annotations:
+          summary: "Taps of {{ $labels.tenant }} have dropped packets; `eagerpipe tap list` names them"
+      - alert: EagerpipeTenantAtQuota
+        expr: sum by (tenant) (rate(eagerpipe_tenant_quota_reply_total[1m])) > 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.tenant }} is at its rate or stream quota"
       - alert: EagerpipeChunksQuarantined
         expr: sum(eagerpipe_ingress_quarantined_chunk) > 0
         annotations:

@@ -14,6 +14,7 @@ endfunction()
 install_unit(eagerpipe.service eagerpipe node)
 # For further nodes of a machine, such as reassembly beside ingress.
 install_unit(eagerpipe@.service eagerpipe-%i %i)
+install(FILES eagerpipe-send@.service eagerpipe-export@.service DESTINATION lib/systemd/system)
 install(FILES copyright ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/eagerpipe)
 # Code from the headers of these packages is compiled into the programs, so even the Debian package needs their notices.
 # They are optional so that `cmake --install` works on other distributions.

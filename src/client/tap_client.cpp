@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/load_control.h"
+#include "client/tap_status.h"
 #include "routing/shard_link.h"
 #include "runtime/random_delay.h"
 
@@ -285,6 +286,24 @@ void TapStream::send_open() {
   timer_.start_after(client_.settings_.reply_timeout);
 }
 
+void TapStream::report_status(uint64_t spool_bytes, uint64_t spool_limit_bytes) {
+  if (status_ == nullptr) {
+    status_ = std::make_unique<TapStatus>(create_tap_status(spool_bytes, spool_limit_bytes));
+  }
+  is_status_sent_ &= std::exchange(status_->spool_bytes, spool_bytes) == spool_bytes;
+  send_status();
+}
+
+void TapStream::send_status() {
+  constexpr Duration kMinStatusInterval = 2s;
+  if (status_ != nullptr && !is_status_sent_ && (state_ == State::kSending || state_ == State::kBusy) &&
+      client_.loop_.get_time() >= status_time_ && channel_->get_writable_bytes() > 0) {
+    channel_->send(*status_);
+    is_status_sent_ = true;
+    status_time_ = client_.loop_.get_time() + kMinStatusInterval;
+  }
+}
+
 void TapStream::disconnect(Duration max_delay) {
   leave_windows();
   channel_.reset();
@@ -387,6 +406,9 @@ void TapStream::handle_opened(const StreamOpened& opened) {
   has_been_redirected_ = false;
   grant_end_offset_ = opened.grant_end_offset;
   state_ = State::kSending;
+  is_status_sent_ = false;
+  status_time_ = opened.accepts_status ? client_.loop_.get_time() : TimePoint::max();
+  send_status();
   send_sequence_ = next_sequence;
   resend_end_offset_ = max_send_offset_ = is_reconnect ? max_send_offset_ : 0;
   drop_started_chunk();

@@ -146,6 +146,8 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   void set_lanes(const LaneInfo& lanes) { request_.lanes = lanes; }
   /// In a forked process: its next OpenStream supersedes those that the parent's copy has sent since.
   void skip_sessions() { request_.session += 1U << 20; }
+  /// Ingress gets the latest values after each opening, and within seconds of a change if the calls are periodic.
+  void report_status(uint64_t spool_bytes = 0, uint64_t spool_limit_bytes = 0);
   /// Says that the handler has a new chunk, or more bytes of the started one.
   void wake();
   /// Loads the state that sending a chunk needs, besides this object.
@@ -178,6 +180,7 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   void follow_map();
   void connect();
   void send_open();
+  void send_status();
   void disconnect(Duration max_delay);
   void leave_windows();
   void retry_connection(std::string reason);
@@ -261,6 +264,11 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   TimePoint catch_up_end_time_;
   /// The handler had no chunk at the last call.
   bool is_idle_ = false;
+  /// Null until report_status. The next one may be sent from `status_time_` on, which is the maximum if ingress takes
+  /// none.
+  std::unique_ptr<TapStatus> status_;
+  bool is_status_sent_ = false;
+  TimePoint status_time_ = TimePoint::max();
 
   std::unique_ptr<ChannelSender> channel_;
   /// The reconnect delay, the busy delay or the reply timeout, according to state_.

@@ -24,6 +24,7 @@ class Tap::Implementation final : private TapStreamHandler {
         stall_monitor_(connection_, timeout),
         progress_timer_(connection_.get_loop(), [this] { check_progress(); }) {
     stream_.set_exclusive();
+    stream_.report_status();
     progress_timer_.start_periodic(250ms);
     wait_for_reply();
     background_loop_.emplace(

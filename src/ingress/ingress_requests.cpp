@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "ingress/ingress.h"
+#include "ingress/tap_description.h"
 
 namespace eagerpipe {
 namespace {
@@ -52,6 +53,9 @@ nlohmann::json describe_stream(const IngressStream& stream) {
   nlohmann::json entry = describe_position(log.get_record().info, log.get_partition(), log.get_accepted_position(),
                                            log.get_record().tap.dropped_packet_count);
   entry["accepted_bytes"] = log.get_tap_position(log.get_accepted_position()).byte_count;
+  if (has_own_tap(stream)) {
+    entry["tap"] = describe_tap(stream);
+  }
   if (!log.is_finished()) {
     entry["state"] = log.get_accepted_position().is_closed ? "closed" : "open";
     entry["result_count"] = stream.get_result_count();

@@ -19,6 +19,7 @@ IngressStream::IngressStream(Ingress& ingress, PartitionId partition, uint64_t i
     : ingress_(ingress),
       log_(ingress.get_context(), ingress.get_log(), ingress.get_unwritten_records(), partition, id),
       result_time_(ingress.get_context().loop.get_time()),
+      packet_time_(result_time_),
       rate_(result_time_),
       routes_(*this) {}
 
@@ -164,7 +165,32 @@ void IngressStream::run_maintenance() {
           2 * kLoadControl.ejection_time) {
     ingress_.get_log().report_lag(log_.get_partition(), PartitionLag::kLongTransfer, get_byte_rate());
   }
+  record_silence();
   routes_.run_maintenance();
+}
+
+int64_t IngressStream::get_silence_s() const {
+  const int64_t start_time_s = log_.get_record().tap.silence_start_time_s;
+  const int64_t local_silence_s = (get_context().loop.get_time() - packet_time_) / 1s;
+  return start_time_s == 0 || has_new_packet_
+             ? local_silence_s
+             : std::max(local_silence_s, get_context().loop.get_wall_time_s() - start_time_s);
+}
+
+void IngressStream::record_silence() {
+  // A tap whose chunks are refused has packets.
+  if (tap_health_ != nullptr &&
+      tap_health_->busy_time > get_context().loop.get_time() - TapHealth::kSilenceTimeS * 1s) {
+    return;
+  }
+  const int64_t silence_s = get_silence_s();
+  const bool is_silent = silence_s >= TapHealth::kSilenceTimeS && !log_.get_record().lanes.is_lane();
+  // This is only informational, so it takes nothing from the reserve of a full log.
+  if (is_silent != (log_.get_record().tap.silence_start_time_s != 0) &&
+      ingress_.get_log().has_space(log_.get_partition(), kEntryReservationBytes)) {
+    const int64_t start_time_s = is_silent ? get_context().loop.get_wall_time_s() - silence_s : 0;
+    log_.update_record([start_time_s](StreamRecord& record) { record.tap.silence_start_time_s = start_time_s; });
+  }
 }
 
 void IngressStream::check_abandonment() {
@@ -282,6 +308,9 @@ void IngressStream::set_tap(TapSession* tap) {
     merge_->drop_rounds();
   }
   tap_ = tap;
+  if (tap != nullptr) {
+    tap_health_ = std::make_unique<TapHealth>(TapHealth{tap->get_address()});
+  }
   disconnected_clock_.reset();
   is_closing_ = is_closing_ && tap == nullptr;
 }
@@ -298,6 +327,10 @@ bool IngressStream::begin_chunk(const ChunkHeader& header, const Slice& payload)
   }
   const TimePoint now = get_context().loop.get_time();
   ingress_.get_log_admission().record_chunk(*this, header.chunk.byte_count);
+  if (header.chunk.byte_count > 0) {
+    packet_time_ = now;
+    has_new_packet_ = true;
+  }
   rate_.record_arrival(header.chunk.byte_count, now);
   demand_.record_chunk(header.chunk.byte_count, now);
   update_tenant_usage();

@@ -14,6 +14,7 @@
 #include "ingress/stream_checksum_verifier.h"
 #include "ingress/stream_log.h"
 #include "ingress/stream_rate.h"
+#include "ingress/tap_health.h"
 
 namespace eagerpipe {
 
@@ -85,6 +86,11 @@ class IngressStream {
   // For the tap session.
 
   TapSession* get_tap() const { return tap_; }
+  /// Null until a tap has opened the stream on this primary.
+  const TapHealth* find_tap_health() const { return tap_health_.get(); }
+  TapHealth& get_tap_health() { return *tap_health_; }
+  /// The time since the last chunk with bytes arrived. A new primary may underestimate it by TapHealth::kSilenceTimeS.
+  int64_t get_silence_s() const;
   /// Replaces the current session, if any, and abandons its incomplete chunk.
   void set_tap(TapSession* tap);
   /// Why a tap with `requested` cannot open the stream; empty if it can.
@@ -167,6 +173,8 @@ class IngressStream {
   uint64_t get_replay_bytes() const;
   /// Closes the stream once it has had no tap for ingress.abandon_timeout_s.
   void check_abandonment();
+  /// Logs the start and the end of a silence.
+  void record_silence();
   void append_last_chunk();
   /// Whether the stream counts for its tenant's quota of open streams.
   void set_slot_held(bool is_held);
@@ -190,6 +198,9 @@ class IngressStream {
 
   uint64_t result_count_ = 0;
   TimePoint result_time_;
+  /// Of the last chunk with bytes, or of this object's creation if none has arrived here.
+  TimePoint packet_time_;
+  bool has_new_packet_ = false;
   /// When a chunk first waited outside the log since the last result. It is zero for a stream from another primary,
   /// whose tap has waited for an unknown time.
   TimePoint tap_wait_time_ = TimePoint::max();
@@ -204,6 +215,7 @@ class IngressStream {
 
   RouteController routes_;
   std::unique_ptr<LaneMerge> merge_;
+  std::unique_ptr<TapHealth> tap_health_;
 };
 
 /// By stream identifier.

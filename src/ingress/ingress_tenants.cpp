@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "ingress/ingress.h"
+#include "ingress/tap_description.h"
 
 namespace eagerpipe {
 namespace {
@@ -62,11 +63,25 @@ nlohmann::json Ingress::describe_tenants() const {
       continue;
     }
     const auto usage = tenant_usages_.find(name);
+    size_t disconnected_count = 0;
+    size_t silent_count = 0;
+    size_t full_spool_count = 0;
+    for (auto position = streams_.lower_bound({name, "", 0});
+         position != streams_.end() && std::get<0>(position->first) == name; ++position) {
+      if (const IngressStream& stream = *position->second; has_own_tap(stream)) {
+        disconnected_count += stream.get_tap() == nullptr ? 1 : 0;
+        silent_count += is_tap_silent(stream) ? 1 : 0;
+        full_spool_count += is_spool_nearly_full(stream) ? 1 : 0;
+      }
+    }
     tenants.push_back(
         {{"name", name},
          {"stream_count", state.limiter.get_open_stream_count()},
          {"bytes_per_s",
           usage == tenant_usages_.end() ? 0 : usage->second->byte_rate.get_rate(context_.loop.get_time())},
+         {"disconnected_tap_count", disconnected_count},
+         {"silent_tap_count", silent_count},
+         {"full_spool_count", full_spool_count},
          {"received_bytes", state.received_bytes},
          {"busy_reply_count", state.busy_reply_count},
          {"quota_reply_count", state.quota_reply_count},

@@ -17,6 +17,8 @@ struct TapRecord {
   uint64_t drop_end_sequence = 0;
   /// For how long primaries have kept another tap waiting since the stream's own tap was last connected.
   uint32_t reserved_ms = 0;
+  /// The wall time of the last packet while the stream is silent (TapHealth::kSilenceTimeS); otherwise 0.
+  int64_t silence_start_time_s = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -24,9 +26,13 @@ struct TapRecord {
     if constexpr (std::is_same_v<Archive, ByteReader>) {
       Bytes body;
       archive(body);
-      ByteReader{body}(version, dropped_packet_count, drop_end_sequence, reserved_ms);
-    } else {
+      ByteReader reader(body);
+      reader(version, dropped_packet_count, drop_end_sequence, reserved_ms);
+      serialize_appended(reader, silence_start_time_s);
+    } else if (silence_start_time_s == 0) {
       archive(encode(version, dropped_packet_count, drop_end_sequence, reserved_ms));
+    } else {
+      archive(encode(version, dropped_packet_count, drop_end_sequence, reserved_ms, silence_start_time_s));
     }
   }
 };

@@ -1,5 +1,6 @@
 #include "ingress/tap_session.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 #include <spdlog/spdlog.h>
@@ -31,6 +32,16 @@ bool is_valid_utf8_name(const std::string& name) {
   } catch (const nlohmann::json::type_error&) {
     return false;
   }
+}
+
+/// Leaves short texts of printable ASCII, which are valid in JSON.
+TapStatus sanitize_status(TapStatus status) {
+  for (std::string* text : {&status.version, &status.host_name}) {
+    *text = text->substr(0, TapStatus::kMaxTextBytes);
+    std::ranges::replace_if(
+        *text, [](char letter) { return !absl::ascii_isprint(letter); }, '?');
+  }
+  return status;
 }
 
 }  // namespace
@@ -99,6 +110,10 @@ TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
   }
   if (item.type == CaptureProgress::kType && is_opened_) {
     next_progress_ = decode<CaptureProgress>(item.bytes.get_bytes());
+    return Outcome::kHandled;
+  }
+  if (item.type == TapStatus::kType && is_opened_) {
+    stream_->get_tap_health().status = sanitize_status(decode<TapStatus>(item.bytes.get_bytes()));
     return Outcome::kHandled;
   }
   if (item.type == OpenStream::kType && stream_ == nullptr) {
@@ -354,7 +369,8 @@ void TapSession::reply_opened(const StreamLog& log, bool is_in_use, bool is_rese
                      .max_chunk_bytes = get_max_chunk_bytes(),
                      .is_reserved = is_reserved,
                      .grant_end_offset = get_grant_end_offset(),
-                     .lanes = log.get_record().lanes};
+                     .lanes = log.get_record().lanes,
+                     .accepts_status = true};
   if (is_exclusive_) {
     ingress_.list_generations(log, reply);
   }
@@ -620,6 +636,10 @@ TapSession::Outcome TapSession::send_busy(uint64_t sequence, std::string_view re
   ++ingress_.get_counters().busy_reply_count;
   ++tenant_->busy_reply_count;
   tenant_->quota_reply_count += reason == kTenantQuotaReason ? 1 : 0;
+  if (stream_ != nullptr) {
+    stream_->get_tap_health().busy_time = ingress_.get_context().loop.get_time();
+    stream_->get_tap_health().busy_reason = reason;
+  }
   is_discarding_ = true;
   busy_time_ = ingress_.get_context().loop.get_time();
   return Outcome::kHandled;

@@ -30,6 +30,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   /// Called when the stream has new results, while its ResultWindow is active.
   void handle_result();
   bool is_stored_input() const { return is_stored_input_; }
+  std::string get_address() const { return channel_->get_peer_name(); }
   void prefetch_for_commit() const { prefetch_channel(channel_.get()); }
 
   // These destroy this session.

@@ -113,6 +113,24 @@ struct GrantRequest {
   }
 };
 
+/// A tap's description of itself, at any time after StreamOpened::accepts_status. It has no reply.
+struct TapStatus {
+  static constexpr uint8_t kType = 12;
+  /// Ingress keeps this much of each text.
+  static constexpr size_t kMaxTextBytes = 64;
+
+  std::string version;
+  std::string host_name;
+  /// Both are 0 without a spool.
+  uint64_t spool_bytes = 0;
+  uint64_t spool_limit_bytes = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(version, host_name, spool_bytes, spool_limit_bytes);
+  }
+};
+
 /// Which part of its input a tap has sent to a generation. Ingress only stores it, from the next chunk on, so that a
 /// tap on any host can compare its input with the generation. This is stored data.
 struct InputMapping {
@@ -200,6 +218,7 @@ struct StreamOpened {
   LaneInfo lanes;
   /// See OpenStream::capture_cursor.
   CapturePage captures;
+  bool accepts_status = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -210,6 +229,7 @@ struct StreamOpened {
     serialize_appended(archive, grant_end_offset);
     serialize_appended(archive, lanes);
     serialize_appended(archive, captures);
+    serialize_appended(archive, accepts_status);
   }
 };
 

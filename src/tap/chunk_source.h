@@ -139,6 +139,8 @@ class ChunkSource {
   virtual bool is_exhausted() const { return false; }
   /// No further chunk comes until some are released.
   virtual bool is_full() const { return false; }
+  /// The used bytes and the limit of a spool; both 0 for another source.
+  virtual std::pair<uint64_t, uint64_t> get_spool_usage() const { return {}; }
   /// What follows the chunks that were read did not exist when the tap started, so no earlier tap has sent it.
   virtual bool is_rest_new() const { return false; }
 };

@@ -48,11 +48,19 @@ void InputSender::open_stream() {
   options_.only_compares || state_ == State::kAwaitingAborts ? stream_->set_query() : stream_->set_exclusive();
   stream_->set_stored_input(!options_.is_live);
   stream_->set_lanes({.count = options_.lane_count});
+  report_status();
 }
 
 void InputSender::request_turn() {
   if (state_ == State::kComparing || (state_ == State::kSending && writer_->needs_chunk())) {
     scheduler_.request_turn(*this);
+  }
+}
+
+void InputSender::report_status() {
+  if (stream_) {
+    const auto [spool_bytes, limit_bytes] = source_.get_spool_usage();
+    stream_->report_status(spool_bytes, limit_bytes);
   }
 }
 

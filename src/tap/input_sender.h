@@ -16,6 +16,8 @@ class InputSender final : private TapStreamHandler, private ReadScheduler::Reade
 
   /// Says that the source may have a new chunk.
   void request_turn();
+  /// Tells ingress how full the spool is. Call it periodically.
+  void report_status();
   /// What the sender needs from the cluster; empty if nothing.
   std::string describe_wait() const;
   /// The cluster has refused or failed the stream for a while, however the others progress.

@@ -99,6 +99,7 @@ void SendStream::advance(SendSession& session) {
     }
     if (sender_ != nullptr) {
       sender_->request_turn();
+      sender_->report_status();
     } else if (!has_ended_ && map.version > 0 && now >= retry_time_) {
       start_next_sender(session);
     }

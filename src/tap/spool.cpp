@@ -279,6 +279,12 @@ void Spool::finish_writing() {
   }
 }
 
+std::pair<uint64_t, uint64_t> Spool::get_spool_usage() const {
+  const std::scoped_lock lock(mutex_);
+  // A segment is deleted only as a whole, but what it has is no backlog once all of it is released.
+  return {progress_.released.index == appended_.index ? 0 : used_bytes_, settings_.limit_bytes};
+}
+
 bool Spool::has_space(uint64_t size) const {
   const std::scoped_lock lock(mutex_);
   return used_bytes_ + size <= settings_.limit_bytes || progress_.released.index == appended_.index;

@@ -111,6 +111,7 @@ class Spool final : public PendingSource {
   std::optional<Acceptance> get_acceptance() const override;
   bool is_exhausted() const override;
   bool is_full() const override;
+  std::pair<uint64_t, uint64_t> get_spool_usage() const override;
   bool is_rest_new() const override;
   bool is_drained() const override;
   void remove_files() override;

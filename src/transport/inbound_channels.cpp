@@ -40,6 +40,7 @@ class InboundChannels::Channel final : public ChannelReceiver, private DeferredR
     return count < items_.size() ? &items_[count] : nullptr;
   }
   size_t get_queued_bytes() const override { return queued_bytes_; }
+  std::string get_peer_name() const override { return owner_ == nullptr ? "" : owner_->peer_name_; }
 
   void consume(size_t size) override {
     if (!items_.empty()) {
@@ -220,14 +221,16 @@ class InboundChannels::Channel final : public ChannelReceiver, private DeferredR
 };
 
 InboundChannels::InboundChannels(ShardContext& context, InputReserve& reserve, const InputCredit& credit,
-                                 TenantAccount* account, ControlQueue& control, Task& flush_task, Task& notify_task)
+                                 TenantAccount* account, ControlQueue& control, Task& flush_task, Task& notify_task,
+                                 const std::string& peer_name)
     : context_(context),
       reserve_(reserve),
       credit_(credit),
       pending_channels_(account, Resource::kPendingChannels),
       control_(control),
       flush_task_(flush_task),
-      notify_task_(notify_task) {}
+      notify_task_(notify_task),
+      peer_name_(peer_name) {}
 
 InboundChannels::~InboundChannels() {
   for (const uint32_t id : channels_.get_ids()) {

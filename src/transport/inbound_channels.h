@@ -16,7 +16,7 @@ namespace eagerpipe::transport {
 class InboundChannels {
  public:
   InboundChannels(ShardContext& context, InputReserve& reserve, const InputCredit& credit, TenantAccount* account,
-                  ControlQueue& control, Task& flush_task, Task& notify_task);
+                  ControlQueue& control, Task& flush_task, Task& notify_task, const std::string& peer_name);
   ~InboundChannels();
 
   /// Throws FormatError.
@@ -50,6 +50,7 @@ class InboundChannels {
   ControlQueue& control_;
   Task& flush_task_;
   Task& notify_task_;
+  const std::string& peer_name_;
   ChannelTable<Channel> channels_;
   RingQueue<uint32_t> readable_ids_;
   RingQueue<uint32_t> evicted_ids_;

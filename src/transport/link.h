@@ -128,6 +128,8 @@ class ChannelReceiver {
   /// Removes the first `size` bytes of the oldest item, and the item when none remain. A message is consumed whole.
   virtual void consume(size_t size) = 0;
   virtual size_t get_queued_bytes() const = 0;
+  /// The address from which an accepted link has come; empty if that is unknown.
+  virtual std::string get_peer_name() const { return {}; }
   /// Sends a control message to this channel's sender.
   virtual void send_reply(MessageType type, ByteView body) = 0;
   /// The link's queued replies do not wait for its batch.

@@ -92,7 +92,7 @@ PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths, 
       control_(flush_task_),
       outbound_(context, account_.get(), control_, flush_task_, immediate_flush_task_, notify_task_),
       credit_(input_reserve_, account_.get()),
-      inbound_(context, input_reserve_, credit_, account_.get(), control_, flush_task_, notify_task_),
+      inbound_(context, input_reserve_, credit_, account_.get(), control_, flush_task_, notify_task_, peer_name_),
       sender_(context, paths_, hello_.has_checksums, control_, outbound_),
       last_receive_time_(context.loop.get_time()) {
   context_.request_tick();

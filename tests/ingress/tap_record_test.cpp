@@ -89,5 +89,15 @@ TEST_F(TapRecordTest, EachDropCountsOnceWheneverThePrimaryFails) {
   }
 }
 
+TEST_F(TapRecordTest, SilenceIsReportedAndOutlastsChangesOfThePrimary) {
+  EXPECT_EQ(describe_stream("office")["tap"]["state"], "connected");
+  simulation_.run_for(35s);
+  EXPECT_EQ(describe_stream("office")["tap"]["state"], "silent");
+  change_primary(1s);
+  EXPECT_EQ(describe_stream("office")["tap"]["state"], "silent");
+  owner_.reset();
+  EXPECT_TRUE(poll_until([&] { return describe_stream("office")["tap"]["state"] == "disconnected"; }));
+}
+
 }  // namespace
 }  // namespace eagerpipe::sim
