@@ -39,8 +39,19 @@ next record, and could misread a pcapng file after a failover. The label now sto
 
 The client first divided packets into flows with its own timeouts. That failed on a public MySQL capture whose times jump. It now runs the real reassembly stage with an observer.
 
-The design had the nodes filter. The client does, because a record can span chunks on different nodes, and an ingress node should not run a tenant's filter program.
-The price is that a query by host transfers every chunk of its time.
+## Who filters
+
+At first only the client did, because a record can span chunks on different nodes, and an ingress node should not run a tenant's program. A query by host then transferred every chunk of its time.
+
+| Option | Verdict |
+| --- | --- |
+| The node applies the whole query | It lacks the records that span chunks, and the first fragments of datagrams |
+| The node compiles the expression | libpcap resolves host names, so a tenant could make an ingress node send DNS queries |
+| The node cuts records out, and the client parses the rest | The parser judges a record by its successor, so a cut can look like damage |
+| **The node returns parsed packets that may match, and the chunk's two ends** | The client joins the ends, keeps its exact filter, and takes the parser's state from the label |
+
+The node passes every fragment, and any chunk whose label does not prove that it parses as in the whole stream. libpcap's `bpf_validate` is not enough for a tenant's program: it permits backward
+jumps, its interpreter aborts at unknown operations, and its scratch memory is not cleared. The node checks those three itself.
 
 ## Only accepted chunks
 

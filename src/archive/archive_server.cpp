@@ -14,7 +14,7 @@ namespace {
 /// These bound the memory of the requests that are being answered or sent. Further ones wait.
 constexpr size_t kMaxLinkRequestCount = 4;
 constexpr size_t kMaxTenantRequestCount = 16;
-constexpr size_t kMaxTenantRequestBytes = 64U << 10;
+constexpr size_t kMaxTenantRequestBytes = 96U << 10;
 /// StoreChunks with one chunk of the largest size.
 constexpr size_t kMaxAdministratorRequestBytes = kMaxChunkBytes + (1U << 20);
 
@@ -146,6 +146,8 @@ class ArchiveServer::Session final : public std::enable_shared_from_this<Session
         return list_chunks(decode<ListChunks>(request.bytes), time_s);
       case ReadChunks::kType:
         return read_chunks(decode<ReadChunks>(request.bytes), time_s);
+      case FilterChunks::kType:
+        return filter_chunks(decode<FilterChunks>(request.bytes), time_s);
       case StoreChunks::kType:
         return store_chunks(std::move(request.bytes), time_s);
       case GetStartTime::kType:
@@ -191,7 +193,8 @@ class ArchiveServer::Session final : public std::enable_shared_from_this<Session
     server_.archive_->submit_query(false, create_job(ListChunks::kType, list), create_completion());
   }
 
-  void read_chunks(ReadChunks request, int64_t time_s) {
+  /// Checks a request of up to `max_bytes`, and returns its line for the read log.
+  std::string admit_read(const ReadChunks& request, size_t max_bytes) {
     authorize_tenant(request.stream.tenant);
     const auto get_sequence = [](const ChunkPart& part) { return part.identity.sequence; };
     const std::vector<ChunkPart>& parts = request.parts;
@@ -199,7 +202,7 @@ class ArchiveServer::Session final : public std::enable_shared_from_this<Session
     for (const ChunkPart& part : parts) {
       byte_count += part.size;
     }
-    require_valid(!parts.empty() && parts.size() <= ReadChunks::kMaxPartCount && byte_count <= ReadChunks::kMaxBytes &&
+    require_valid(!parts.empty() && parts.size() <= ReadChunks::kMaxPartCount && byte_count <= max_bytes &&
                       std::ranges::is_sorted(parts, {}, get_sequence) && get_sequence(parts.back()) < UINT64_MAX &&
                       get_sequence(parts.back()) - get_sequence(parts.front()) < ListChunks::kMaxSequenceCount,
                   "ReadChunks");
@@ -212,6 +215,23 @@ class ArchiveServer::Session final : public std::enable_shared_from_this<Session
     if (std::exchange(last_purpose_, request.purpose) != request.purpose) {
       line += fmt::format(" query={:?}", request.purpose.substr(0, ReadChunks::kMaxPurposeBytes));
     }
+    return line;
+  }
+
+  void filter_chunks(FilterChunks request, int64_t time_s) {
+    std::string line = admit_read(request.read, FilterChunks::kMaxBytes);
+    require_valid(request.selection.hosts.size() <= PacketSelection::kMaxHostCount &&
+                      request.selection.programs.size() <= PacketSelection::kMaxProgramCount,
+                  "FilterChunks");
+    const auto filter = [request = std::move(request), line = std::move(line), time_s](const ArchiveStore& store) {
+      spdlog::info("{}", line);
+      return encode(store.filter_chunks(request, time_s));
+    };
+    server_.archive_->submit_query(false, create_job(FilterChunks::kType, filter), create_completion());
+  }
+
+  void read_chunks(ReadChunks request, int64_t time_s) {
+    std::string line = admit_read(request, ReadChunks::kMaxBytes);
     const auto read = [request = std::move(request), line = std::move(line), time_s](const ArchiveStore& store) {
       spdlog::info("{}", line);
       return store.read_chunks(request, time_s);

@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/chunk_filter.h"
 #include "archive/flow_filter.h"
 #include "base/error.h"
 #include "base/hash.h"
@@ -360,9 +361,35 @@ std::vector<ListedChunk> ArchiveStore::list_chunks(const ListChunks& request, in
 }
 
 Bytes ArchiveStore::read_chunks(const ReadChunks& request, int64_t time_s) const {
+  std::map<ChunkIdentity, ChunkRecord> records;
+  return read_parts(request, time_s, records);
+}
+
+FilterChunks::Reply ArchiveStore::filter_chunks(const FilterChunks& request, int64_t time_s) const {
+  const ChunkFilter filter(request.selection);
+  const std::vector<ChunkPart>& parts = request.read.parts;
+  std::map<ChunkIdentity, ChunkRecord> records;
+  const Bytes bytes = read_parts(request.read, time_s, records);
+  const ByteView states = ByteView(bytes).last(parts.size());
+  FilterChunks::Reply chunks(parts.size());
+  for (size_t index = 0, offset = 0; index < parts.size(); offset += parts[index++].size) {
+    chunks[index].state = static_cast<PayloadState>(states[index]);
+    if (chunks[index].state != PayloadState::kPresent) {
+      continue;
+    }
+    const ChunkDescriptor& descriptor = records.at(parts[index].identity).descriptor;
+    if (parts[index].size != descriptor.byte_count) {
+      throw Error(ExitCode::kBadInput, "a part to filter is not a whole chunk");
+    }
+    chunks[index] = filter.filter_chunk(descriptor, ByteView(bytes).subspan(offset, parts[index].size));
+  }
+  return chunks;
+}
+
+Bytes ArchiveStore::read_parts(const ReadChunks& request, int64_t time_s,
+                               std::map<ChunkIdentity, ChunkRecord>& records) const {
   const std::vector<ChunkPart>& parts = request.parts;
   const int64_t expiry_time_s = find_expiry_time_s(request.stream.tenant, time_s);
-  std::map<ChunkIdentity, ChunkRecord> records;
   std::map<ChunkIdentity, PayloadState> states;
   index_.visit_chunks(
       request.stream, parts.front().identity.sequence, parts.back().identity.sequence + 1, [&](ChunkRecord& record) {

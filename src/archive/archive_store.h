@@ -69,6 +69,8 @@ class ArchiveStore {
   std::vector<ListedChunk> list_chunks(const ListChunks& request, int64_t time_s) const;
   /// Returns the reply. The parts are within the limits of a request.
   Bytes read_chunks(const ReadChunks& request, int64_t time_s) const;
+  /// The same. Throws Error if the selection is invalid, or a part is no whole chunk.
+  FilterChunks::Reply filter_chunks(const FilterChunks& request, int64_t time_s) const;
 
  private:
   void try_change(absl::FunctionRef<void()> change);
@@ -85,6 +87,8 @@ class ArchiveStore {
   void enforce_limits(int64_t time_s);
   void publish_status();
 
+  /// Sets `records` to those of the chunks that it has tried to read.
+  Bytes read_parts(const ReadChunks& request, int64_t time_s, std::map<ChunkIdentity, ChunkRecord>& records) const;
   ArchiveEraser::PolicyPointer get_policy() const;
   /// The tenant's chunks that were stored before the result have expired.
   int64_t find_expiry_time_s(const std::string& tenant, int64_t time_s) const;

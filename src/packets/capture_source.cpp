@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "packets/filtering_fetcher.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -27,32 +29,52 @@ void CaptureSource::read_packets(const std::vector<uint64_t>& sequences, PacketV
     }
     std::vector<ChunkPointer> chunks(steps.size());
     std::ranges::transform(steps, chunks.begin(), &Step::chunk);
-    ChunkFetcher fetcher(context_.caller, locator_.get_stream(), std::move(chunks), context_.purpose);
+    const auto read_whole_chunk = [&](const Step& step, const FetchedChunk& fetched) {
+      run_step(step, fetched.state, on_missing, [&] { read_chunk(step, fetched, visitor); });
+    };
+    const StreamKey& stream = locator_.get_stream();
+    if (filter_ == nullptr || filter_->get_selection().is_empty()) {
+      ChunkFetcher fetcher(context_.caller, stream, std::move(chunks), context_.purpose);
+      for (const Step& step : steps) {
+        read_whole_chunk(step, fetcher.take_next_chunk());
+      }
+      continue;
+    }
+    FilteringFetcher fetcher(context_.caller, stream, std::move(chunks), context_.purpose, *filter_);
     for (const Step& step : steps) {
-      const LocatedChunk& chunk = *step.chunk;
-      const FetchedChunk fetched = fetcher.take_next_chunk();
-      const auto report_missing = [&](MissingReason reason) {
-        if (step.is_selected && chunk.descriptor.byte_count > 0) {
-          on_missing({ChunkSpan::from_chunk(chunk.descriptor), reason});
-        }
-      };
-      if (fetched.state != PayloadState::kPresent) {
-        reader_.reset();
-        report_missing(fetched.state == PayloadState::kExpired ? MissingReason::kExpired : MissingReason::kUnavailable);
-        continue;
+      if (const std::optional<FilteredChunk> chunk = fetcher.take_next_chunk()) {
+        run_step(step, chunk->state, on_missing, [&] { read_filtered_chunk(step, *chunk, visitor); });
+      } else {
+        read_whole_chunk(step, ChunkFetcher(context_.caller, stream, {step.chunk}, context_.purpose).take_next_chunk());
       }
-      if (!reader_ || next_sequence_ != chunk.get_sequence()) {
-        lacks_record_ = !restart_reader(chunk);
-      }
-      if (lacks_record_) {
-        report_missing(MissingReason::kUnreadable);
-      }
-      if (reader_) {
-        read_chunk(step, fetched, visitor);
-      }
-      context_.on_progress(chunk.descriptor.byte_count);
     }
   }
+}
+
+void CaptureSource::run_step(const Step& step, PayloadState state, MissingHandler on_missing,
+                             absl::FunctionRef<void()> read) {
+  const LocatedChunk& chunk = *step.chunk;
+  const auto report_missing = [&](MissingReason reason) {
+    if (step.is_selected && chunk.descriptor.byte_count > 0) {
+      on_missing({ChunkSpan::from_chunk(chunk.descriptor), reason});
+    }
+  };
+  if (state != PayloadState::kPresent) {
+    reader_.reset();
+    return report_missing(state == PayloadState::kExpired ? MissingReason::kExpired : MissingReason::kUnavailable);
+  }
+  if (!reader_ || next_sequence_ != chunk.get_sequence()) {
+    lacks_record_ = !restart_reader(chunk);
+  }
+  if (lacks_record_) {
+    report_missing(MissingReason::kUnreadable);
+  }
+  if (reader_) {
+    read();
+    next_sequence_ = chunk.get_sequence() + 1;
+    lacks_record_ = false;
+  }
+  context_.on_progress(chunk.descriptor.byte_count);
 }
 
 void CaptureSource::plan_chunk(const ChunkPointer& chunk, std::vector<Step>& steps) {
@@ -119,25 +141,52 @@ bool CaptureSource::restart_reader(const LocatedChunk& chunk) {
 
 void CaptureSource::read_chunk(const Step& step, const FetchedChunk& fetched, PacketVisitor visitor) {
   const ChunkDescriptor& descriptor = step.chunk->descriptor;
+  read_parts(step, fetched.parts, descriptor.offset, descriptor.is_last, visitor);
+}
+
+void CaptureSource::read_filtered_chunk(const Step& step, const FilteredChunk& chunk, PacketVisitor visitor) {
+  const ChunkDescriptor& descriptor = step.chunk->descriptor;
+  read_parts(step, std::array{ByteView(chunk.head)}, descriptor.offset, descriptor.is_last && !chunk.is_filtered,
+             visitor);
+  if (!chunk.is_filtered) {
+    return;
+  }
+  ByteView bytes = chunk.packet_bytes;
+  for (const FilteredChunk::Packet& packet :
+       std::span(chunk.packets).first(step.is_selected ? chunk.packets.size() : 0)) {
+    if (packet.byte_count > bytes.size()) {
+      throw FormatError("a filtered chunk lacks the bytes of its packets");
+    }
+    visitor({{bytes.first(packet.byte_count), packet.wire_bytes, packet.link_type, packet.time_ns, packet.fcs_bytes},
+             packet.time_ns,
+             packet.offset,
+             descriptor.identity.sequence});
+    bytes = bytes.subspan(packet.byte_count);
+  }
+  time_ns_ = step.is_selected ? std::max(time_ns_, descriptor.summary.times.max_ns) : time_ns_;
+  reader_ = descriptor.end_state.load_reader();
+  read_parts(step, std::array{ByteView(chunk.tail)}, reader_->get_input_bytes(), descriptor.is_last, visitor);
+}
+
+void CaptureSource::read_parts(const Step& step, std::span<const ByteView> parts, uint64_t offset, bool is_end,
+                               PacketVisitor visitor) {
   CaptureReader& reader = *reader_;
   const auto read_items = [&](ByteView input, InputState state) {
     for (CaptureReader::Item item; reader.read_item(input, state, item);) {
       if (item.outcome == CaptureParser::Outcome::kPacket && step.is_selected) {
         time_ns_ = std::max(time_ns_, item.packet.time_ns);
         const int64_t time_ns = item.packet.time_ns == CapturedPacket::kNoTime ? time_ns_ : item.packet.time_ns;
-        visitor({item.packet, time_ns, item.offset, descriptor.identity.sequence});
+        visitor({item.packet, time_ns, item.offset, step.chunk->get_sequence()});
       }
     }
   };
-  uint64_t skipped_bytes = reader.get_input_bytes() - std::min(reader.get_input_bytes(), descriptor.offset);
-  for (const ByteView part : fetched.parts) {
+  uint64_t skipped_bytes = reader.get_input_bytes() - std::min(reader.get_input_bytes(), offset);
+  for (const ByteView part : parts) {
     const size_t size = std::min<uint64_t>(skipped_bytes, part.size());
     skipped_bytes -= size;
     read_items(part.subspan(size), InputState::kOpen);
   }
-  read_items({}, descriptor.is_last ? InputState::kEnded : InputState::kPaused);
-  next_sequence_ = descriptor.identity.sequence + 1;
-  lacks_record_ = false;
+  read_items({}, is_end ? InputState::kEnded : InputState::kPaused);
 }
 
 }  // namespace eagerpipe

@@ -17,6 +17,7 @@ class CaptureSource final : public PacketSource {
   uint64_t get_end_sequence() const override { return locator_.get_end_sequence(); }
   std::vector<ChunkLocation> list_gaps() const override { return locator_.list_gaps(); }
   void set_flow_hashes(const std::vector<uint64_t>& hashes) override { locator_.set_flow_hashes(hashes); }
+  void set_filter(const PacketFilter& filter) override { filter_ = &filter; }
   ChunkLocation locate_chunk(uint64_t sequence) override { return locator_.locate_chunk(sequence); }
   void prefetch_chunks(uint64_t first_sequence, uint64_t end_sequence) override {
     locator_.prefetch_chunks(first_sequence, end_sequence);
@@ -35,10 +36,17 @@ class CaptureSource final : public PacketSource {
   std::optional<CaptureReader> load_reader(const LocatedChunk& chunk);
   /// Prepares `reader_` for a chunk that does not follow the last one. Returns whether it can read every record.
   bool restart_reader(const LocatedChunk& chunk);
+  /// Calls `read`, with `reader_` at the chunk, unless it cannot be read. Reports what is missing.
+  void run_step(const Step& step, PayloadState state, MissingHandler on_missing, absl::FunctionRef<void()> read);
   void read_chunk(const Step& step, const FetchedChunk& fetched, PacketVisitor visitor);
+  void read_filtered_chunk(const Step& step, const FilteredChunk& chunk, PacketVisitor visitor);
+  /// `parts` are consecutive, and start at `offset` of the stream.
+  void read_parts(const Step& step, std::span<const ByteView> parts, uint64_t offset, bool is_end,
+                  PacketVisitor visitor);
 
   const ReadContext& context_;
   ChunkLocator locator_;
+  const PacketFilter* filter_ = nullptr;
   /// If it is set, it has read up to the chunk `next_sequence_`.
   std::optional<CaptureReader> reader_;
   uint64_t next_sequence_ = 0;

@@ -4,13 +4,18 @@
 
 namespace eagerpipe {
 
-ShardId ChunkFetcher::choose_shard(const LocatedChunk& chunk) {
+ShardId choose_holder(const ArchiveCaller& caller, const LocatedChunk& chunk, size_t& turn) {
   for (size_t count = 1;; ++count) {
-    const ShardId shard = chunk.shards[++turn_ % chunk.shards.size()];
-    if (count == chunk.shards.size() || !caller_.get_failed_nodes().contains(shard.node)) {
+    const ShardId shard = chunk.shards[++turn % chunk.shards.size()];
+    if (count == chunk.shards.size() || !caller.get_failed_nodes().contains(shard.node)) {
       return shard;
     }
   }
+}
+
+bool can_add_part(const ReadChunks& request, ShardId shard, const LocatedChunk& chunk) {
+  return std::ranges::count(chunk.shards, shard) > 0 && request.parts.size() < ReadChunks::kMaxPartCount &&
+         chunk.get_sequence() - request.parts.front().identity.sequence < ListChunks::kMaxSequenceCount;
 }
 
 void ChunkFetcher::send_requests() {
@@ -21,9 +26,8 @@ void ChunkFetcher::send_requests() {
       const LocatedChunk& chunk = *chunks_[requested_index_];
       if (!chunk.shards.empty() && chunk.descriptor.get_payload_bytes() > 0) {
         if (!shard) {
-          shard = choose_shard(chunk);
-        } else if (std::ranges::count(chunk.shards, *shard) == 0 || message.parts.size() == ReadChunks::kMaxPartCount ||
-                   chunk.get_sequence() - message.parts.front().identity.sequence >= ListChunks::kMaxSequenceCount) {
+          shard = choose_holder(caller_, chunk, turn_);
+        } else if (!can_add_part(message, *shard, chunk)) {
           break;
         }
         const auto size = static_cast<uint32_t>(std::min<size_t>(

@@ -14,6 +14,11 @@ struct FetchedChunk {
   std::vector<std::shared_ptr<const Bytes>> replies;
 };
 
+/// Takes the chunk's holders in turn, and prefers those that have not failed.
+ShardId choose_holder(const ArchiveCaller& caller, const LocatedChunk& chunk, size_t& turn);
+/// Whether a request to `shard`, which has a part, may have one of `chunk` too.
+bool can_add_part(const ReadChunks& request, ShardId shard, const LocatedChunk& chunk);
+
 /// Reads the payloads of a series of chunks, with several requests outstanding. It spreads them over each chunk's
 /// holders, and asks the others for what one fails to deliver.
 class ChunkFetcher {
@@ -42,7 +47,6 @@ class ChunkFetcher {
     size_t taken_bytes = 0;
   };
 
-  ShardId choose_shard(const LocatedChunk& chunk);
   void send_requests();
   /// Returns null unless the reply has the size that `message` asks for.
   std::shared_ptr<const Bytes> wait_for_reply(const ReadChunks& message, ArchiveCaller::PendingReply reply);

@@ -1,38 +1,33 @@
 #include "packets/packet_filter.h"
 
-#include <absl/strings/ascii.h>
 #include <pcap/pcap.h>
 
-#include "archive/flow_filter.h"
+#include "archive/chunk_filter.h"
 #include "base/diagnostics.h"
 #include "base/error.h"
 #include "eagerpipe/serialization.h"
-#include "stages/reassembly/fragment_table.h"
-#include "stages/reassembly/frame_check_sequence.h"
-#include "stages/reassembly/packet_layers.h"
 
 namespace eagerpipe {
 namespace {
 
-constexpr size_t kMaxFragmentKeyCount = 1U << 20;
 /// An expression that none of these link types takes is malformed: Ethernet, Linux cooked version 2, and radiotap.
 constexpr std::array<uint16_t, 3> kCommonLinkTypes{1, 276, 127};
 
 }  // namespace
 
 PacketFilter::PacketFilter(const PacketFilterOptions& options)
-    : times_(options.times), expression_(options.expression) {
-  for (const std::string& host : options.hosts) {
-    const std::optional<AddressRange> range = AddressRange::parse(std::string(absl::StripAsciiWhitespace(host)));
-    if (!range) {
-      throw Error(ExitCode::kUsage, fmt::format("--host {:?} is not an IP address or a CIDR range", host));
-    }
-    hosts_.insert(*range);
+    : times_(options.times), expression_(options.expression), hosts_(options.hosts) {
+  if (options.hosts.size() <= PacketSelection::kMaxHostCount) {
+    selection_.hosts = options.hosts;
   }
   std::string error;
-  if (!expression_.empty() && std::none_of(kCommonLinkTypes.rbegin(), kCommonLinkTypes.rend(), [&](uint16_t link_type) {
-        return compile_expression(link_type, error) != nullptr;
-      })) {
+  bool is_valid = expression_.empty();
+  for (auto type = kCommonLinkTypes.rbegin(); type != kCommonLinkTypes.rend() && !expression_.empty(); ++type) {
+    const Program program = compile_expression(*type, error);
+    add_to_selection(*type, program);
+    is_valid |= program != nullptr;
+  }
+  if (!is_valid) {
     throw Error(ExitCode::kUsage, fmt::format("--filter {:?} is invalid: {}", expression_, error));
   }
 }
@@ -58,6 +53,7 @@ bool PacketFilter::matches_expression(const CapturedPacket& packet) {
   const auto [program, is_new] = programs_.try_emplace(packet.link_type);
   if (std::string error; is_new) {
     program->second = compile_expression(packet.link_type, error);
+    add_to_selection(packet.link_type, program->second);
     if (program->second == nullptr) {
       print_diagnostic("eagerpipe: --filter selects no packet of link type {}: {}\n", packet.link_type, error);
     }
@@ -66,41 +62,14 @@ bool PacketFilter::matches_expression(const CapturedPacket& packet) {
   return program->second != nullptr && pcap_offline_filter(program->second.get(), &header, packet.bytes.data()) != 0;
 }
 
-bool PacketFilter::has_host(const DecodedPacket& packet) const {
-  const size_t size = packet.ip_version == 4 ? 4 : 16;
-  return packet.addresses != nullptr && (packet.ip_version == 4 || packet.ip_version == 6) &&
-         (hosts_.includes(AddressRange::from_address({packet.addresses, size})) ||
-          hosts_.includes(AddressRange::from_address({packet.addresses + size, size})));
-}
-
-bool PacketFilter::matches_hosts(const CapturedPacket& packet) {
-  DecodedPacket decoded;
-  const DecodeStatus status = decode_captured_packet(packet, decoded);
-  const bool is_ip = status != DecodeStatus::kFragment || decoded.fragment_kind != FragmentKind::kWireless;
-  if (status != DecodeStatus::kAggregate && is_ip && has_host(decoded)) {
-    return true;
+void PacketFilter::add_to_selection(uint16_t link_type, const Program& program) {
+  if (program == nullptr || selection_.programs.size() == PacketSelection::kMaxProgramCount) {
+    return;
   }
-  if (decoded.tunnel_type != TunnelType::kNone) {
-    DecodedPacket outermost;
-    outermost.tunnel_depth = packet_layers::kMaxTunnelDepth;
-    if (decode_captured_packet(packet, outermost) == DecodeStatus::kDecoded && has_host(outermost)) {
-      return true;
-    }
+  const ByteView bytes(reinterpret_cast<const uint8_t*>(program->bf_insns), program->bf_len * sizeof(bpf_insn));
+  if (is_bounded_program(bytes)) {
+    selection_.programs[link_type].assign(bytes.begin(), bytes.end());
   }
-  if (status != DecodeStatus::kFragment && status != DecodeStatus::kAggregate) {
-    return false;
-  }
-  bool is_match = false;
-  visit_innermost_packets(packet, [&](const DecodedPacket& inner) { is_match |= has_host(inner); });
-  if (status == DecodeStatus::kAggregate) {
-    return is_match;
-  }
-  const auto key = std::bit_cast<std::array<uint64_t, 6>>(FragmentTable::make_key(decoded));
-  if (decoded.fragment_offset == 0) {
-    fragment_keys_.size() < kMaxFragmentKeyCount ? void() : fragment_keys_.clear();
-    is_match ? void(fragment_keys_.insert(key)) : void(fragment_keys_.erase(key));
-  }
-  return fragment_keys_.contains(key);
 }
 
 }  // namespace eagerpipe

@@ -5,12 +5,9 @@
 #include <string>
 #include <vector>
 
-#include <absl/container/flat_hash_set.h>
-
+#include "archive/host_matcher.h"
 #include "base/time_range.h"
-#include "stages/classification/address_set.h"
-#include "stages/reassembly/capture_parser.h"
-#include "stages/reassembly/packet_decoder.h"
+#include "protocol/archive_messages.h"
 
 struct bpf_program;
 
@@ -31,9 +28,10 @@ class PacketFilter {
   explicit PacketFilter(const PacketFilterOptions& options);
 
   bool matches(const CapturedPacket& packet, int64_t time_ns) {
-    return times_.contains(time_ns) && (expression_.empty() || matches_expression(packet)) &&
-           (hosts_.get_ranges().empty() || matches_hosts(packet));
+    return times_.contains(time_ns) && (expression_.empty() || matches_expression(packet)) && hosts_.matches(packet);
   }
+  /// What the nodes can apply. It grows with the link types that `matches` has seen.
+  const PacketSelection& get_selection() const { return selection_; }
 
  private:
   using Program = std::shared_ptr<bpf_program>;
@@ -41,15 +39,13 @@ class PacketFilter {
   /// Returns null and sets `error` if the expression is not valid for that link type.
   Program compile_expression(uint16_t link_type, std::string& error) const;
   bool matches_expression(const CapturedPacket& packet);
-  bool matches_hosts(const CapturedPacket& packet);
-  bool has_host(const DecodedPacket& packet) const;
+  void add_to_selection(uint16_t link_type, const Program& program);
 
   const TimeRange times_;
   const std::string expression_;
-  AddressSet hosts_;
+  HostMatcher hosts_;
   std::map<uint16_t, Program> programs_;
-  /// The tunnel datagrams whose first fragment has a host.
-  absl::flat_hash_set<std::array<uint64_t, 6>> fragment_keys_;
+  PacketSelection selection_;
 };
 
 }  // namespace eagerpipe

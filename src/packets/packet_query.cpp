@@ -151,6 +151,7 @@ class QueryRunner {
   void read_times(const StreamKey& stream, PacketSource& source) {
     const TimeRange& times = query_.filter.times;
     StreamReport& report = begin_stream(stream);
+    source.set_filter(filter_);
     if (source.get_end_sequence() == 0) {
       report.add_missing_range(MissingRange::from_location(source.locate_chunk(0)));
     }

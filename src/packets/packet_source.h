@@ -9,6 +9,8 @@
 
 namespace eagerpipe {
 
+class PacketFilter;
+
 struct ArchivedPacket {
   CapturedPacket captured;
   /// If its record has no time, the latest one before it.
@@ -40,6 +42,8 @@ class PacketSource {
   virtual std::vector<ChunkLocation> list_gaps() const = 0;
   /// Afterwards, read_packets may leave out the packets of other flows.
   virtual void set_flow_hashes(const std::vector<uint64_t>& hashes) = 0;
+  /// Afterwards, it may leave out those that `filter` does not match.
+  virtual void set_filter(const PacketFilter& /*filter*/) {}
   virtual ChunkLocation locate_chunk(uint64_t sequence) = 0;
   virtual void prefetch_chunks(uint64_t first_sequence, uint64_t end_sequence) = 0;
 

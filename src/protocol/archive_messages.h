@@ -3,8 +3,11 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
+
+#include <cereal/types/map.hpp>
 
 #include "archive/chunk_label.h"
 
@@ -208,6 +211,74 @@ struct ReadChunks {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(stream, parts, purpose);
+  }
+};
+
+/// A part of a query's conditions. The client applies all of them again.
+struct PacketSelection {
+  static constexpr size_t kMaxHostCount = 256;
+  static constexpr size_t kMaxProgramCount = 6;
+  static constexpr size_t kMaxInstructionCount = 256;
+
+  /// Addresses or CIDR ranges; empty for all.
+  std::vector<std::string> hosts;
+  /// Classic BPF by link type, which the client has compiled. The packets of other link types pass.
+  std::map<uint16_t, Bytes> programs;
+
+  bool is_empty() const { return hosts.empty() && programs.empty(); }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(hosts, programs);
+  }
+};
+
+struct FilteredChunk {
+  struct Packet {
+    /// Of its record in the stream.
+    uint64_t offset = 0;
+    int64_t time_ns = 0;
+    uint32_t byte_count = 0;
+    uint32_t wire_bytes = 0;
+    uint16_t link_type = 0;
+    uint8_t fcs_bytes = 0;
+
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(offset, time_ns, byte_count, wire_bytes, link_type, fcs_bytes);
+    }
+  };
+
+  PayloadState state = PayloadState::kAbsent;
+  /// With `is_filtered`, the end of a record from an earlier chunk; otherwise the whole chunk.
+  Bytes head;
+  bool is_filtered = false;
+  /// Of the whole records, those that may match, and their concatenated bytes.
+  std::vector<Packet> packets;
+  Bytes packet_bytes;
+  /// The start of the last record, unless the descriptor's `end_state` has it.
+  Bytes tail;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(state, head, is_filtered, packets, packet_bytes, tail);
+  }
+};
+
+/// Reads whole chunks, and returns only what may match.
+struct FilterChunks {
+  static constexpr uint8_t kType = 8;
+  /// It takes a chunk of the default size.
+  static constexpr size_t kMaxBytes = 4U << 20;
+  /// One for each part.
+  using Reply = std::vector<FilteredChunk>;
+
+  ReadChunks read;
+  PacketSelection selection;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(read, selection);
   }
 };
 

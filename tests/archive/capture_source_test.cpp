@@ -1,12 +1,17 @@
 // A ChunkLabeler labels a capture's chunks, and a CaptureSource reads any of them with those labels.
 #include "packets/capture_source.h"
 
+#include <numeric>
 #include <random>
 
 #include <gmock/gmock.h>
+#include <pcap/pcap.h>
 
+#include "archive/chunk_filter.h"
 #include "archive/chunk_labeler.h"
 #include "archive/flow_filter.h"
+#include "base/object_bytes.h"
+#include "packets/packet_filter.h"
 #include "packets/pcapng_writer.h"
 #include "traffic/traffic_generator.h"
 
@@ -47,6 +52,15 @@ class MemoryCaller final : public ArchiveCaller {
         listed.push_back(chunk->second.listed);
       }
       reply = encode(listed);
+    } else if (request.type == FilterChunks::kType) {
+      const auto [read, selection] = decode<FilterChunks>(request.bytes);
+      FilterChunks::Reply filtered;
+      for (const ChunkPart& part : read.parts) {
+        const StoredTestChunk& chunk = chunks.at(part.identity.sequence);
+        filtered.push_back(ChunkFilter(selection).filter_chunk(chunk.listed.descriptor, chunk.payload));
+      }
+      reply = encode(filtered);
+      read_bytes += reply.size();
     } else {
       const std::vector<ChunkPart> parts = decode<ReadChunks>(request.bytes).parts;
       for (const ChunkPart& part : parts) {
@@ -157,6 +171,29 @@ class CaptureSourceTest : public testing::TestWithParam<uint64_t> {
     return packets;
   }
 
+  /// Reads all chunks in one pass.
+  Packets select_packets(const PacketFilterOptions& options, bool is_filtered_by_node) {
+    Packets packets;
+    PacketFilter filter(options);
+    const ReadContext context{caller_, "", [](size_t /*byte_count*/) {}};
+    CaptureSource source(context, kStream, caller_.list_chunks());
+    if (is_filtered_by_node) {
+      source.set_filter(filter);
+    }
+    std::vector<uint64_t> sequences(source.get_end_sequence());
+    std::iota(sequences.begin(), sequences.end(), 0);
+    caller_.read_bytes = 0;
+    source.read_packets(
+        sequences,
+        [&](const ArchivedPacket& packet) {
+          if (filter.matches(packet.captured, packet.time_ns)) {
+            add_packet(packets, packet.offset, packet.captured);
+          }
+        },
+        [](const MissingRange& /*range*/) {});
+    return packets;
+  }
+
   Bytes create_mixed_capture() const {
     Bytes capture = generate_pcap(GetParam(), 100'000);
     append_bytes(capture, convert_to_pcapng(generate_pcap(GetParam() + 100, 100'000)));
@@ -214,6 +251,54 @@ TEST_P(CaptureSourceTest, AgreesWithReassemblyAboutDamage) {
   append_bytes(capture, convert_to_pcapng(generate_pcap(GetParam() + 2, 100'000)));
   store_capture(capture, GetParam() % 4 < 2 ? 9000 : 400'000, false);
   EXPECT_TRUE(read_each_chunk_alone() == parse_packets(capture));
+}
+
+TEST_P(CaptureSourceTest, NodeThatFiltersLeavesOutNoMatchingPacket) {
+  Bytes capture = create_mixed_capture();
+  std::generate_n(std::back_inserter(capture), 3000, std::ref(random_));
+  append_bytes(capture, generate_pcap(GetParam() + 300, 100'000));
+  store_capture(capture, std::array<size_t, 3>{1500, 9000, 60'000}.at(GetParam() % 3), GetParam() % 2 == 0);
+  std::erase_if(caller_.chunks, [&](const auto& /*chunk*/) { return GetParam() > 8 && random_() % 8 == 0; });
+  for (const PacketFilterOptions& options :
+       {PacketFilterOptions{.hosts = {"0.0.0.0/0", "::/0"}}, PacketFilterOptions{.expression = "len < 100"},
+        PacketFilterOptions{.hosts = {"10.0.0.0/8"}, .expression = "ip protochain 6"}}) {
+    const Packets expected = select_packets(options, false);
+    EXPECT_FALSE(expected.empty());
+    EXPECT_TRUE(select_packets(options, true) == expected) << options.expression;
+  }
+}
+
+TEST_P(CaptureSourceTest, NodeSendsLittleMoreThanTheMatchingPackets) {
+  const Bytes capture = generate_pcap(GetParam(), 2'000'000);
+  store_capture(capture, 100'000, false);
+  for (const PacketFilterOptions& options :
+       {PacketFilterOptions{.hosts = {"192.0.2.1"}}, PacketFilterOptions{.expression = "udp port 53"}}) {
+    select_packets(options, true);
+    EXPECT_LT(caller_.read_bytes, capture.size() / 10);
+  }
+}
+
+TEST(ChunkFilterTest, AcceptsOnlyProgramsThatEndAndReadOnlyTheirPacket) {
+  const auto is_accepted = [](std::vector<bpf_insn> program) {
+    program.push_back(BPF_STMT(BPF_RET | BPF_A, 0));
+    return is_bounded_program({reinterpret_cast<const uint8_t*>(program.data()), program.size() * sizeof(bpf_insn)});
+  };
+  EXPECT_TRUE(is_accepted({BPF_STMT(BPF_ST, 3), BPF_STMT(BPF_LD | BPF_MEM, 3)}));
+  EXPECT_FALSE(is_accepted({BPF_STMT(BPF_LD | BPF_MEM, 3)}));
+  EXPECT_FALSE(is_accepted({BPF_JUMP(BPF_JMP | BPF_JEQ, 0, 0, 1), BPF_STMT(BPF_ST, 3), BPF_STMT(BPF_LD | BPF_MEM, 3)}));
+  EXPECT_FALSE(is_accepted({BPF_STMT(BPF_JMP | BPF_JA, UINT32_MAX)}));
+  EXPECT_FALSE(is_accepted({BPF_STMT(BPF_JMP | BPF_JA, 1)}));
+  EXPECT_FALSE(is_accepted(std::vector<bpf_insn>(PacketSelection::kMaxInstructionCount)));
+  EXPECT_FALSE(is_bounded_program({}));
+  // The interpreter aborts at an unknown operation.
+  for (unsigned code = 0; code <= UINT16_MAX; ++code) {
+    const std::array<bpf_insn, 4> program{
+        {BPF_STMT(BPF_ST, 1), BPF_STMT(static_cast<uint16_t>(code), 1), BPF_STMT(BPF_RET, 1), BPF_STMT(BPF_RET, 1)}};
+    if (is_bounded_program(view_object(program))) {
+      const Bytes packet(64);
+      EXPECT_LE(bpf_filter(program.data(), packet.data(), packet.size(), packet.size()), 1) << code;
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CaptureSourceTest, testing::Range<uint64_t>(1, 13));
