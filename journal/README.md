@@ -34,6 +34,7 @@ identifier by which other notes cite it.
 - [Multi-port hashing](multi-port-hashing.md)
 - [Credit-based flow control](credit-flow-control.md)
 - [Fair scheduling](fair-scheduling.md)
+- [The rules and timeouts of links](transport-rules.md)
 - [End-to-end payload checksums](payload-checksums.md)
 - [Carried checksums and zero-copy sends](zero-copy-sends.md)
 - [Reassembly on the ingress hosts](shared-hosts.md)
@@ -80,6 +81,7 @@ identifier by which other notes cite it.
 
 - [Routes, accept marks and checkpoints](routes.md)
 - [The path and the frequency of checkpoints](checkpoints.md)
+- [The rules of reroutes, checkpoints, log space and quarantine](ingress-rules.md)
 - [Recovery pacing](recovery.md)
 - [Admission and overload](admission.md), replaced by [admission by grants](grants.md)
 - [Node selection and stream moves](node-selection.md)
