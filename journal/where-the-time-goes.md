@@ -95,7 +95,7 @@ The machine delivers at most 23 Gb/s, which is 2.8 times from the limit. At 22 G
   Sending, receiving and files take 3.4 against the limit's 2.7.
 - **Latency is batching.** B's loops sleep for 37 to 80% of the time, nearly all of it on purpose, and stages account for 2 of a chunk's 44 ms. [That saves CPU time](event-batching.md).
 - **A backlog drains unevenly.** After A's input ends, the nodes' busy cores fall from 22 to 10, and the last tenth of the bytes takes 7 s instead of 2. The longest time for which a stream had no result was 10, 22 and 24 s;
-  [0.2.0 has such stalls in an overload too](../docs/performance.md#capacity-of-020). Why some taps wait while cores are idle was not isolated.
+  [0.2.0 has such stalls in an overload too](figures-of-0.2.0.md#capacity-of-020). Why some taps wait while cores are idle was not isolated.
 - **Many nodes cost much more per byte.** C takes 44 core-s/GB in its nodes. How much of that is a cost per node, and how much is contention for cores, needs separate machines.
 
 ## Method
