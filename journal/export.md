@@ -113,3 +113,14 @@ statements take 14 ms before the snapshot and 17 ms after 260 s of it. The table
 frequent. Each update now also adds an index entry, so without a snapshot the table grows by 25 MB per minute until autovacuum runs, where it used to stay at 4 MB.
 
 The first regression test also passed on the old code: updates within a page add no index entry. It now prevents those with a second index.
+
+## What a destination remembers across a restore
+
+The destination knows the sequences of each partition's open streams and its last 8 ended ones,
+and the other ended generations only by a Bloom filter. So after a restore or a recovery, `event_index` can also be raised without need: for 2% of
+the later generations if 100 streams of the partition had ended before, and for most after 1,000. It is raised for all in a partition that an exporter of 0.1.0 or 0.2.0 has read, because those recorded no names.
+A consumer name that first reads after the restore has no such filter.
+
+The destination recognizes a recomputed result by 64 [ranges of origins](../docs/protocol.md#consumer-service-3) per partition, and a library's cursors by 16: each
+ingress primary takes one per tenant, and each change of it about three for each stream that is open then. Each open stream splits a range until it ends, and
+raises that limit by one; those without a result raise it by at most 2,048.

@@ -137,3 +137,18 @@ Submitting and completing writes takes about 0.33 of these cores, and copying sm
 | --- | --- | --- | --- |
 | Non-temporal stores for the copy | +0.5% | -0.3% | No |
 | At least 5 ms between writes | -5.3% | -5.3% | Yes, as 40% of the batching budget, so only under load |
+
+## What a start makes of damage
+
+| Finding | Effect |
+| --- | --- |
+| Damage in the last batch | It counts as a torn write, and the other holder's copy wins. An idle log appends an empty batch, so that its data is not last. |
+| A damaged payload of a live entry | That entry is corrupt. |
+| Damaged fragment or entry records, with their summary intact; a missing retained segment | Only those entries are corrupt, or in their copy's gap. |
+| A damaged index; a damaged summary, with its records and the next summary intact | None. The segment is rewritten. |
+| Any other damage, a missing segment, or segments of two histories | All of the shard's copies have an unbounded gap. Intact entries are kept. |
+| A file whose inode or first record cannot be read | The same. The log excludes that file from its next write on, even if it becomes readable. |
+| A device that fails every read, a file without access permission, or a later format version | The node does not start, and the log is unchanged. |
+
+A directory without files is a wiped log. A log that starts wiped or damaged keeps the empty file `segment-4294967295` until the
+map no longer counts on its former contents, so that another restart cannot conceal the loss.

@@ -60,3 +60,16 @@ With the default retention, `eager_overrun` exceeded its memory limit: a sink gr
 bytes that had been read. Retention shrank only from 40% of the log, of which half would be that index. A byte of the index now counts as six for the
 retention. The memory beyond the buffer limit fell from 168 to 69 MB, against a limit of 134 (one run each). The log reports no entry count of
 another holder, so the sink estimates it from its own mean result size.
+
+## Forgetting ended streams
+
+The manual has the model; these are the rules that keep it safe after a restart, a restore or a recovery.
+
+The entry of a forgotten stream can reappear after a restart, but never follows the fence that has released it. So after each fence, the sink
+writes the entries of its open streams without a retained result again.
+
+If a new stream has the name and generation of one that the sink had at its last start from disks, ingress was restored from earlier disks.
+Readers then get the notice of a restore before that stream's results.
+
+A recovery of ingress can bring a forgotten stream back. So each partition keeps the ends of its last 64, or fewer in a small log, and an
+epoch before which every stream is known to it or has finished. An unknown stream from before that epoch gets no further result.
