@@ -30,3 +30,8 @@ relative to that of the stages, in three samples of 6 s. The three changes were 
 | After they have left, with a fuller log | 0.46 to 0.50 | 0.61, 0.60, 0.62 |
 
 So they add about 12% to the mean of the other two rows, or 0.05 cores. The aim was 10%. A reader of all partitions also takes 170 kB on each of three sinks, for its positions.
+
+## A new primary announces itself
+
+The 7 s above broke the aim of 2 s for a silent failure, so the option that was rejected is now added. `Subscribe` says whether a client accepts the message, and an idle reader opens a link to
+each holder of its partitions, which adds none for a reader of all. The simulated failover takes under 1.5 s, with and without etcd. The pings remain for a successor that became a holder while the reader had no map.

@@ -19,6 +19,7 @@ struct Options {
   size_t entry_bytes = 6000;
   size_t metadata_bytes = 100;
   size_t partition_count = 256;
+  double scrub_s = 0;
 };
 
 /// Adds committed entries that stay live, as unread results do.
@@ -62,6 +63,13 @@ void measure_start(const Options& options) {
              static_cast<double>(store.get_used_bytes()) / 1e9, entry_count, to_seconds(duration),
              to_seconds(loop.get_cpu_time() - initial_cpu_time),
              (get_allocated_heap_bytes().value_or(0) - initial_heap_bytes) / std::max<size_t>(entry_count, 1));
+  if (options.scrub_s > 0) {
+    Timer end_timer(loop, [&] { loop.stop(); });
+    end_timer.start_after(from_seconds(options.scrub_s));
+    loop.run();
+    fmt::print("the scrubber reads {:.1f} MB/s\n",
+               static_cast<double>(store.get_scrubbed_bytes()) / options.scrub_s / 1e6);
+  }
   fill_log(options, loop, pool, store);
 }
 
@@ -78,6 +86,7 @@ int main(int argc, char** argv) {
   app.add_option("--entry-bytes", options.entry_bytes)->check(CLI::Range(1, 256 << 10));
   app.add_option("--metadata-bytes", options.metadata_bytes)->check(CLI::Range(0, 2048));
   app.add_option("--partitions", options.partition_count)->check(CLI::Range(1, 65535));
+  app.add_option("--scrub-s", options.scrub_s, "Measures the scrubber's first pass for this long");
   CLI11_PARSE(app, argc, argv);
   eagerpipe::measure_start(options);
 }

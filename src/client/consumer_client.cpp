@@ -9,6 +9,7 @@
 
 #include <fmt/core.h>
 
+#include "routing/epoch.h"
 #include "routing/shard_link.h"
 #include "runtime/random_delay.h"
 
@@ -61,6 +62,10 @@ class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandl
       for (const PartitionCursor& cursor : decode<CursorsCommitted>(body).cursors) {
         uint64_t& confirmed_index = client_.get_partition(cursor.partition).confirmed_commit_index;
         confirmed_index = std::max(confirmed_index, cursor.index);
+      }
+    } else if (type == PartitionsAcquired::kType) {
+      for (const PrimaryHint& hint : decode<PartitionsAcquired>(body).hints) {
+        client_.handle_acquisition(hint);
       }
     } else if (type == SubscriptionRefused::kType) {
       client_.refuse(decode<SubscriptionRefused>(body).message);
@@ -180,6 +185,7 @@ ConsumerClient::ConsumerClient(EventLoop& loop, Transport& transport, MapView& m
       subscription_(map, [this] { assign_timer_.start_after(0s); }),
       quiet_subscription_(
           map, [this] { keep_map_unless_idle(); }, MapView::Event::kQuiet) {
+  options_.subscription.accepts_hints = true;
   assign_timer_.start_after(0s);
 }
 
@@ -195,6 +201,32 @@ void ConsumerClient::keep_map_unless_idle() {
   if (loop_.get_time() - activity_time_ < kIdleTime || partitions_.empty() ||
       !std::ranges::all_of(partitions_, is_settled) || has_unconfirmed_commits()) {
     map_.request_update();
+    return;
+  }
+  const ClusterMap& map = map_.get();
+  for (size_t id = 0; id < partitions_.size() && !is_refused_; ++id) {
+    for (const Holder& holder : map.sink_partitions[id].list_holders()) {
+      if (partitions_[id].is_selected && map.is_incarnation_running(holder.shard.node, holder.incarnation)) {
+        get_link(holder.shard);
+      }
+    }
+  }
+}
+
+ConsumerClient::SinkLink& ConsumerClient::get_link(ShardId shard) {
+  std::unique_ptr<SinkLink>& sink = links_[shard];
+  if (sink == nullptr) {
+    sink = std::make_unique<SinkLink>(*this, shard);
+  }
+  return *sink;
+}
+
+void ConsumerClient::handle_acquisition(const PrimaryHint& hint) {
+  if (hint.partition < partitions_.size() && partitions_[hint.partition].is_selected &&
+      partitions_[hint.partition].reader != hint.shard) {
+    announced_hints_[hint.partition] = hint;
+    record_activity();
+    assign_timer_.start_after(0s);
   }
 }
 
@@ -298,6 +330,10 @@ void ConsumerClient::assign_partitions() {
       drop_link(shard, fmt::format("{} has stopped", link->node_name));
     }
   }
+  std::erase_if(announced_hints_, [&](const auto& entry) {
+    primaries_.follow_redirect(entry.second);
+    return entry.second.term < get_next_epoch(map.sink_partitions[entry.first].epoch);
+  });
   std::map<ShardId, std::vector<PartitionId>> requests;
   for (size_t id = 0; id < partitions_.size(); ++id) {
     Partition& partition = partitions_[id];
@@ -323,10 +359,7 @@ void ConsumerClient::assign_partitions() {
 }
 
 void ConsumerClient::request_partitions(ShardId shard, const std::vector<PartitionId>& ids) {
-  std::unique_ptr<SinkLink>& sink = links_[shard];
-  if (sink == nullptr) {
-    sink = std::make_unique<SinkLink>(*this, shard);
-  }
+  Link& link = *get_link(shard).link;
   std::vector<PartitionCursor> cursors;
   std::vector<PartitionCursor> commits;
   for (const PartitionId id : ids) {
@@ -337,8 +370,8 @@ void ConsumerClient::request_partitions(ShardId shard, const std::vector<Partiti
       commits.push_back({id, partition.requested_commit_index});
     }
   }
-  send_cursors<ReadPartitions>(*sink->link, cursors);
-  send_cursors<CommitCursors>(*sink->link, commits);
+  send_cursors<ReadPartitions>(link, cursors);
+  send_cursors<CommitCursors>(link, commits);
 }
 
 ConsumerClient::Partition& ConsumerClient::get_partition(PartitionId partition) {

@@ -110,8 +110,11 @@ class ConsumerClient {
 
   /// Makes the MapClient follow the map, also if it has stopped.
   void record_activity();
-  /// An idle client needs no map: a sink tells it of each partition that it no longer leads, or else is silent.
+  /// An idle client needs no map: it has a link to each holder, which tells it of the partitions that it loses or
+  /// acquires.
   void keep_map_unless_idle();
+  SinkLink& get_link(ShardId shard);
+  void handle_acquisition(const PrimaryHint& hint);
   void select_partitions();
   void assign_partitions();
   void repeat_unconfirmed_commits();
@@ -142,6 +145,8 @@ class ConsumerClient {
   std::string last_error_;
   std::map<ShardId, std::unique_ptr<SinkLink>> links_;
   PrimaryLocator primaries_;
+  /// Those of PartitionsAcquired, until the map has their epoch.
+  std::map<PartitionId, PrimaryHint> announced_hints_;
   Timer assign_timer_;
   /// A paused client does not read PartitionsUnavailable, so it cannot know that a sink has dropped its commit.
   Timer paused_commit_timer_;

@@ -10,6 +10,7 @@
 #include "base/identifiers.h"
 #include "eagerpipe/serialization.h"
 #include "eagerpipe/stream.h"
+#include "protocol/locator_messages.h"
 
 namespace eagerpipe {
 
@@ -39,6 +40,8 @@ struct Subscribe {
   /// After a cursor that is from other disks, the client gets the earlier results too, and discards those that it has.
   /// The sink always sends them, and refuses a consumer that does not say this, as those before release 0.3.0.
   bool rereads_after_rollback = true;
+  /// The sink sends PartitionsAcquired.
+  bool accepts_hints = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -51,6 +54,7 @@ struct Subscribe {
     serialize_appended(archive, ignores_committed_cursors);
     serialize_appended(archive, accepts_missing_results);
     serialize_appended(archive, rereads_after_rollback);
+    serialize_appended(archive, accepts_hints);
   }
 };
 
@@ -228,6 +232,19 @@ struct PartitionsUnavailable {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partitions);
+  }
+};
+
+/// This shard has become the primary of these partitions, which the consumer need not be reading. An idle consumer
+/// follows no map and pings rarely, so it would otherwise keep waiting for a silent predecessor.
+struct PartitionsAcquired {
+  static constexpr uint8_t kType = 10;
+
+  std::vector<PrimaryHint> hints;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(hints);
   }
 };
 

@@ -148,12 +148,20 @@ void Sink::cancel_loading(PartitionId id) {
 void Sink::on_partition_acquired(PartitionId id) {
   partitions_[id] = std::move(loading_partitions_.extract(id).mapped());
   partitions_[id]->get_gaps().record_ingress_recovery();
+  acquired_partitions_.push_back(log_.get_primary_hint(id));
   retry_task_.schedule();
+}
+
+void Sink::announce_acquired_partitions() {
+  if (const std::vector<PrimaryHint> hints = std::exchange(acquired_partitions_, {}); !hints.empty()) {
+    subscriptions_.visit_all([&](Subscription& subscription) { subscription.announce_partitions(hints); });
+  }
 }
 
 void Sink::on_partition_lost(PartitionId id) {
   routes_by_partition_[id].drain([](SinkRoute& route) { route.redirect(); });
   queries_.erase(id);
+  std::erase_if(acquired_partitions_, [id](const PrimaryHint& hint) { return hint.partition == id; });
   subscriptions_.visit_all([id](Subscription& subscription) { subscription.drop_partition(id); });
   discard_partition(std::move(partitions_[id]));
 }
@@ -369,6 +377,7 @@ void Sink::run_maintenance() {
   waiting_routes_.drain_while_ready(SIZE_MAX, [](SinkRoute& route) { return route.advance(); });
   subscriptions_.visit_backlogged([](Subscription& subscription) { subscription.retry_cursors(); });
   drop_isolated_partitions();
+  announce_acquired_partitions();
   const uint64_t round = maintenance_count_ / kBusyReleaseIntervalCount;
   for (size_t id = maintenance_count_++ % kBusyReleaseIntervalCount; id < partitions_.size();
        id += kBusyReleaseIntervalCount) {

@@ -62,6 +62,7 @@ class Sink final : public Role, LogHandler {
   void apply_map();
   void discard_deleted_tenants();
   void run_maintenance();
+  void announce_acquired_partitions();
   /// A shard that reaches neither a leader nor a partition's follower may have been replaced. A client that waits for
   /// new results must then look for a newer map.
   void drop_isolated_partitions();
@@ -88,6 +89,8 @@ class Sink final : public Role, LogHandler {
   std::vector<WaitList<SinkRoute, ResultPartition>> routes_by_partition_;
   /// Their destruction is spread over iterations, because it takes time in proportion to their streams.
   std::vector<std::unique_ptr<ResultPartition>> lost_partitions_;
+  /// Since the last maintenance.
+  std::vector<PrimaryHint> acquired_partitions_;
   uint64_t map_version_ = 0;
   /// The holders of the partitions that lack their second copy. Only an overload needs them, so they are listed on
   /// demand.

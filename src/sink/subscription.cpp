@@ -102,6 +102,13 @@ void Subscription::review_consumer() {
   }
 }
 
+void Subscription::announce_partitions(std::span<const PrimaryHint> hints) {
+  for (size_t start = 0; request_.accepts_hints && start < hints.size(); start += kMaxHintsPerMessage) {
+    const auto part = hints.subspan(start, std::min(kMaxHintsPerMessage, hints.size() - start));
+    link_->send(PartitionsAcquired{{part.begin(), part.end()}});
+  }
+}
+
 void Subscription::drop_isolated_partitions(std::span<const PartitionId> partitions) {
   if (has_unsent_results()) {
     return;

@@ -46,6 +46,8 @@ class Subscription final : public WaitListHook<>, LinkHandler, SenderHandler {
   void handle_leadership_proof(PartitionId partition);
   /// Stops reading `partition`, and tells the consumer if it was reading or committing it.
   void drop_partition(PartitionId partition);
+  /// `hints` name this shard.
+  void announce_partitions(std::span<const PrimaryHint> hints);
   /// Drops those of `partitions` for whose new results it waits.
   void drop_isolated_partitions(std::span<const PartitionId> partitions);
   /// These retry the cursors that the log could not take.

@@ -52,7 +52,7 @@ TEST_P(IdleReaderFailoverTest, LeavesASilentPrimary) {
   simulation_.run_for(25s - 10ms);
   cluster_->get_store().set_available(GetParam());
   get_holder(kSinkRole, 0).set_paused(true);
-  EXPECT_TRUE(wait_for_all_results(7s));
+  EXPECT_TRUE(wait_for_all_results(1500ms));
 }
 
 INSTANTIATE_TEST_SUITE_P(Etcd, IdleReaderFailoverTest, testing::Bool());

@@ -1,0 +1,3 @@
+add_executable(idle_readers EXCLUDE_FROM_ALL idle_readers.cpp)
+target_link_libraries(idle_readers PRIVATE CLI11::CLI11 eagerpipe_client)
+eagerpipe_optimize_program(idle_readers)
