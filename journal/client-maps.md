@@ -47,3 +47,32 @@ With 40 sites and TLS, that layout had a p99 of 190 ms at 5 Gb/s. With 30,000 it
 The second attempt used the machines of `rated_200`, with `kinsale`'s 10 Gb/s, and opened all 30,000 TLS connections at once. Every stream flowed within 4 s, and the p99 fell from 3.4 s in the first second to 184 ms in the fifth.
 From second 25 on, small streams had a p50 of 30 ms and a p99 of 283 ms. **That run is invalid,** because the generator's p99 delay was 301 ms, and it has no counterpart with 40 sites. So the first question is open.
 The sites of one thread share their map client, which separate taps would not.
+
+## Connections that multiply
+
+The third attempt had 14 ingress shards on four-core machines, from which the host withheld 0.5 to 1 core, and 5 Gb/s. With 40 sites that delivers everything, at a p50 of 65 ms.
+**With 30,000 it collapsed, and had not drained after 400 s.** Each shard had up to 26,000 connections for its 2,143 taps. The remedies for a failure all took a slow process for one:
+
+| Remedy | Trigger | Connections | Change |
+| --- | --- | --- | --- |
+| A link tries the peer's other ports | No answer for 75 ms, or data that waits for 100 ms | 4 times | Not while `TCP_INFO` shows that the peer's kernel answers |
+| A tap asks the other holders | Busy replies for 2 s | 3 times | Not if the reply says that the primary is confirmed |
+| The same | A silent link | 3 times | Not before its handshake has ended |
+| A tap opens a link to a new primary | Each move | One more, for good | A link without streams closes after 5 to 10 s |
+
+The first two alone did not help: with 28 shards, and all taps connecting at once, it collapsed again. A handshake takes about 0.8 ms, and a shard ran all that were ready before its other input.
+So it was silent for up to a second, every tap that it had already accepted searched, and the followers got those handshakes in turn. The links between nodes timed out behind them, and the controller
+took nine of 14 ingress nodes for cut off. A shard now runs its clients' handshakes in turns of at most 10 ms, and a third of its time if it is saturated. Nodes offer an ALPN name and skip that queue.
+
+| Rejected | Why |
+| --- | --- |
+| Handshakes on another thread | A node may have one core, and the session would have to change threads. |
+| The newest handshake first | A node's then waits least, but only by chance, and the first taps starve. |
+| No search while a tap has nothing unacknowledged | A chunk that awaits its commit would learn of a silent primary 1.1 s later. |
+
+## Paused controllers
+
+A paused controller's kernel accepts connections. Each node tried it on four ports every 1.9 s, which filled its accept queue with closed connections.
+When three resumed after five minutes, the leader declared nine of 52 nodes down. A handshake with a controller now waits for up to 60 s while keepalive probes are answered, so it completes
+as soon as the process runs. A machine that has failed or rebooted fails the probes within 3 s, and the attempts continue as before.
+The search among peers for a newer map slows down to one attempt per minute, until one of the node's links fails.

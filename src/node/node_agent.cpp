@@ -317,6 +317,9 @@ void NodeAgent::add_report(size_t shard_index, ShardReport report) {
     const MapIdentity identity = get_map_identity();
     heartbeat_.map_identity =
         std::exchange(reported_identity_, identity) != identity ? std::optional(identity) : std::nullopt;
+    if (peer_follower_ && !unreachable_nodes_.empty()) {
+      peer_follower_->request_update();
+    }
     heartbeat_.unreachable_nodes.assign(unreachable_nodes_.begin(), unreachable_nodes_.end());
     unreachable_nodes_.clear();
     heartbeat_.slow_nodes.assign(slow_nodes_.begin(), slow_nodes_.end());

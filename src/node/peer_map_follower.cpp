@@ -15,12 +15,12 @@ class PeerMapFollower::Source {
         subscription_(view_, [this, handle_map] { handle_map(view_.get_shared()); }),
         client_(loop, transport, view_, [this](bool /*has_answered*/) { return select_endpoint(); }) {}
 
+  void request_update() { view_.request_update(); }
+
  private:
   /// A node that the local map lists as down may have the map that lists it as up, so it is not skipped.
   Endpoint select_endpoint() {
     view_.update(local_map_.get());
-    // A node always needs the newest map, so its search never slows down.
-    view_.request_update();
     const std::vector<NodeInfo>& nodes = view_.get().nodes;
     return nodes[std::exchange(next_node_index_, loop_.generate_random()) % nodes.size()].shards.front();
   }
@@ -45,5 +45,9 @@ PeerMapFollower::PeerMapFollower(EventLoop& loop, Transport& transport, const Sa
 }
 
 PeerMapFollower::~PeerMapFollower() = default;
+
+void PeerMapFollower::request_update() {
+  std::ranges::for_each(sources_, &Source::request_update);
+}
 
 }  // namespace eagerpipe

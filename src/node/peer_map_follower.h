@@ -11,7 +11,7 @@ namespace eagerpipe {
 /// controllers stopped therefore reaches all of them (I12).
 ///
 /// Node i of n first follows nodes i + 1, i + n^(1/3) and i + n^(2/3), so a map passes at most 3 n^(1/3) links.
-/// A source that fails, or that has no leader either, is replaced by a random node.
+/// A source that fails, or that has no leader either, is replaced by a random node; the latter ever more rarely.
 class PeerMapFollower {
  public:
   using MapHandler = std::function<void(std::shared_ptr<const ClusterMap>)>;
@@ -20,6 +20,9 @@ class PeerMapFollower {
   PeerMapFollower(EventLoop& loop, Transport& transport, const SavedMap& local_map, std::string_view node_name,
                   const MapHandler& handle_map);
   ~PeerMapFollower();
+
+  /// Something has failed that a newer map may explain, so the search for a source with a leader is fast again.
+  void request_update();
 
  private:
   class Source;

@@ -30,6 +30,16 @@ struct DescriptorUsage {
   size_t limit = SIZE_MAX;
 };
 
+/// What the peer's kernel does with a connection. It tells a failed or slow port from a slow or paused process.
+enum class PeerHostState : uint8_t {
+  /// It has not answered in time, or the socket cannot tell.
+  kUnknown,
+  /// No TCP timeout has expired.
+  kResponsive,
+  /// It has also acknowledged every byte.
+  kCaughtUp,
+};
+
 /// A non-blocking TCP connection. Destroying it closes it.
 class Socket {
  public:
@@ -50,6 +60,9 @@ class Socket {
   /// In on_readable, if `read` returns nothing: a handshake has advanced, or a part of a TLS record has arrived.
   virtual bool has_partial_input() const { return false; }
   virtual DescriptorUsage get_descriptor_usage() const { return {}; }
+  virtual PeerHostState get_peer_host_state() const { return PeerHostState::kUnknown; }
+  /// Keeps get_peer_host_state current while nothing is sent.
+  virtual void enable_keepalive() {}
   /// False for a connection within a host.
   virtual bool uses_port() const { return true; }
   virtual std::string describe_peer() const = 0;

@@ -20,6 +20,7 @@ namespace eagerpipe {
 namespace {
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+constexpr int kKeepaliveIntervalS = 1;
 constexpr const char* kEndOfStreamReason = "the peer closed the connection";
 
 using IoVectors = absl::InlinedVector<iovec, 64>;
@@ -125,6 +126,25 @@ class TcpSocket final : public BufferedSocket {
     rlimit limit{};
     getrlimit(RLIMIT_NOFILE, &limit);
     return {.used_count = static_cast<size_t>(descriptor_.get()) + 1, .limit = limit.rlim_cur};
+  }
+
+  PeerHostState get_peer_host_state() const override {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    // One keepalive probe may be in flight.
+    if (getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_state != TCP_ESTABLISHED ||
+        info.tcpi_retransmits > 0 || info.tcpi_probes > 1) {
+      return PeerHostState::kUnknown;
+    }
+    return info.tcpi_unacked > 0 ? PeerHostState::kResponsive : PeerHostState::kCaughtUp;
+  }
+
+  void enable_keepalive() override {
+    if (!std::exchange(has_keepalive_, true)) {
+      set_socket_option(descriptor_, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalS);
+      set_socket_option(descriptor_, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);
+      set_socket_option(descriptor_, SOL_SOCKET, SO_KEEPALIVE);
+    }
   }
 
   Arrival peek_arrival(size_t max_size) override {
@@ -256,6 +276,7 @@ class TcpSocket final : public BufferedSocket {
   bool is_connected_ = false;
   bool is_write_blocked_ = false;
   bool has_write_failed_ = false;
+  bool has_keepalive_ = false;
   bool may_have_input_ = false;
   /// Nothing follows the bytes in the receive buffer.
   bool has_ended_ = false;

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "runtime/basic_socket.h"
 #include "runtime/openssl.h"
+#include "runtime/tls_handshake_queue.h"
 
 namespace eagerpipe {
 namespace {
@@ -21,6 +22,10 @@ constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kReadBytes = 64U << 10;
 constexpr size_t kBatchBytes = 17 * kRecordBytes;
 
+/// An ALPN list that only a node offers. Its handshake skips the queue, because links between nodes have short
+/// timeouts. A client that offers it gains nothing else.
+constexpr std::string_view kNodeProtocols = "\016eagerpipe-node";
+
 /// SSL_get_error reads this thread's error queue, which other users of OpenSSL may have filled.
 void clear_error_queue() {
   if (ERR_peek_error() != 0) {
@@ -28,14 +33,18 @@ void clear_error_queue() {
   }
 }
 
-class TlsSocket final : public BasicSocket, private SocketHandler {
+class TlsSocket final : public BasicSocket, private SocketHandler, private TlsHandshakeQueue::Handshake {
  public:
-  TlsSocket(EventLoop& loop, SSL_CTX* context, std::unique_ptr<Socket> inner, bool is_client, uint64_t records_per_key)
+  /// `handshakes` is null on the connecting side.
+  TlsSocket(EventLoop& loop, SSL_CTX* context, std::unique_ptr<Socket> inner,
+            std::shared_ptr<TlsHandshakeQueue> handshakes, uint64_t records_per_key)
       : BasicSocket(loop),
+        handshakes_(std::move(handshakes)),
         inner_(std::move(inner)),
         session_(SSL_new(context)),
         records_per_key_(records_per_key),
-        is_writer_waiting_(is_client) {
+        is_writer_waiting_(handshakes_ == nullptr) {
+    const bool is_client = handshakes_ == nullptr;
     BIO* bio = BIO_new(get_bio_method());
     EAGERPIPE_CHECK(session_ != nullptr && bio != nullptr);
     BIO_set_data(bio, this);
@@ -44,6 +53,19 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
     (is_client ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
     SSL_set_verify(session_.get(), is_client ? SSL_VERIFY_PEER : SSL_VERIFY_NONE, nullptr);
     inner_->set_handler(*this);
+  }
+
+  /// OpenSSL calls this before it answers a ClientHello.
+  static int admit_client_hello(SSL* session, int* /*alert*/, void* /*argument*/) {
+    TlsSocket& socket = get_owner(SSL_get_rbio(session));
+    const uint8_t* list = nullptr;
+    size_t size = 0;
+    SSL_client_hello_get0_ext(session, TLSEXT_TYPE_application_layer_protocol_negotiation, &list, &size);
+    if (socket.has_had_turn_ || to_text({list, size}).ends_with(kNodeProtocols)) {
+      return SSL_CLIENT_HELLO_SUCCESS;
+    }
+    socket.handshakes_->add_handshake(socket);
+    return SSL_CLIENT_HELLO_RETRY;
   }
 
   void set_server_name(const std::string& name) {
@@ -85,6 +107,8 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
 
   TimePoint get_arrival_time() const override { return inner_->get_arrival_time(); }
   bool has_partial_input() const override { return !is_closed(); }
+  PeerHostState get_peer_host_state() const override { return inner_->get_peer_host_state(); }
+  void enable_keepalive() override { inner_->enable_keepalive(); }
   DescriptorUsage get_descriptor_usage() const override { return inner_->get_descriptor_usage(); }
   std::string describe_peer() const override { return inner_->describe_peer(); }
 
@@ -160,7 +184,7 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
     }
     if (const int error = SSL_get_error(session_.get(), result); error == SSL_ERROR_ZERO_RETURN) {
       fail("the peer closed the connection");
-    } else if (error != SSL_ERROR_WANT_READ) {
+    } else if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_CLIENT_HELLO_CB) {
       const long verification = SSL_get_verify_result(session_.get());
       const std::string reason = take_openssl_error();
       fail(verification == X509_V_OK ? "TLS failed: " + reason
@@ -202,7 +226,17 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
     dispatch_events();
   }
 
+  void on_turn() override {
+    has_had_turn_ = true;
+    continue_session();
+  }
+
   void on_readable() override {
+    // A client that awaits its turn has nothing to send, but the read shows whether it has given up.
+    if (std::array<uint8_t, 1> byte{}; is_linked() && inner_->read(std::array{MutableByteView(byte)}) > 0) {
+      unlink();
+      fail("TLS failed: the client sent data before the server's hello");
+    }
     set_readable(is_established_);
     continue_session();
   }
@@ -212,12 +246,14 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
     dispatch_events();
   }
 
+  std::shared_ptr<TlsHandshakeQueue> handshakes_;
   std::unique_ptr<Socket> inner_;
   OpenSslPointer<SSL, SSL_free> session_;
   /// Ciphertext that the inner socket has not taken.
   Bytes output_;
   uint64_t records_per_key_;
   uint64_t record_count_ = 0;
+  bool has_had_turn_ = false;
   bool is_established_ = false;
   bool is_writer_waiting_;
 };
@@ -233,7 +269,11 @@ void load_file(const std::filesystem::path& path, const std::function<int(const 
 }  // namespace
 
 TlsNetwork::TlsNetwork(EventLoop& loop, Network& inner, const TlsFiles& files, uint64_t records_per_key)
-    : loop_(loop), inner_(inner), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free), records_per_key_(records_per_key) {
+    : loop_(loop),
+      inner_(inner),
+      context_(SSL_CTX_new(TLS_method()), SSL_CTX_free),
+      records_per_key_(records_per_key),
+      handshakes_(std::make_shared<TlsHandshakeQueue>(loop)) {
   SSL_CTX* context = context_.get();
   EAGERPIPE_CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
@@ -244,6 +284,8 @@ TlsNetwork::TlsNetwork(EventLoop& loop, Network& inner, const TlsFiles& files, u
   SSL_CTX_set_default_read_buffer_len(context, kReadBytes);
   load_file(files.authority, [&](const char* path) { return SSL_CTX_load_verify_file(context, path); });
   if (!files.certificate.empty()) {
+    SSL_CTX_set_alpn_protos(context, to_bytes(kNodeProtocols).data(), kNodeProtocols.size());
+    SSL_CTX_set_client_hello_cb(context, TlsSocket::admit_client_hello, nullptr);
     load_file(files.certificate, [&](const char* path) { return SSL_CTX_use_certificate_chain_file(context, path); });
     load_file(files.private_key,
               [&](const char* path) { return SSL_CTX_use_PrivateKey_file(context, path, SSL_FILETYPE_PEM); });
@@ -252,12 +294,12 @@ TlsNetwork::TlsNetwork(EventLoop& loop, Network& inner, const TlsFiles& files, u
 
 std::unique_ptr<Listener> TlsNetwork::listen(size_t port_index, const Address& address, AcceptHandler handler) {
   return inner_.listen(port_index, address, [this, handler = std::move(handler)](std::unique_ptr<Socket> socket) {
-    handler(std::make_unique<TlsSocket>(loop_, context_.get(), std::move(socket), false, records_per_key_));
+    handler(std::make_unique<TlsSocket>(loop_, context_.get(), std::move(socket), handshakes_, records_per_key_));
   });
 }
 
 std::unique_ptr<Socket> TlsNetwork::connect(size_t port_index, const Address& address) {
-  return std::make_unique<TlsSocket>(loop_, context_.get(), inner_.connect(port_index, address), true,
+  return std::make_unique<TlsSocket>(loop_, context_.get(), inner_.connect(port_index, address), nullptr,
                                      records_per_key_);
 }
 

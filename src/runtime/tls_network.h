@@ -10,6 +10,8 @@ struct ssl_ctx_st;
 
 namespace eagerpipe {
 
+class TlsHandshakeQueue;
+
 /// PEM files.
 struct TlsFiles {
   /// A server is trusted if this authority signed its certificate, whatever the names in it, so the authority must
@@ -21,7 +23,7 @@ struct TlsFiles {
 };
 
 /// TLS 1.3 on every connection of another network. A socket is connected when its handshake is complete. Clients are
-/// not authenticated here. See journal/tls.md.
+/// not authenticated here. A server's handshakes with clients take turns with its other work. See journal/tls.md.
 class TlsNetwork final : public Network {
  public:
   /// RFC 8446, section 5.5, allows one AES-GCM key for 2^24.5 full records.
@@ -43,6 +45,7 @@ class TlsNetwork final : public Network {
   Network& inner_;
   std::shared_ptr<ssl_ctx_st> context_;
   uint64_t records_per_key_;
+  std::shared_ptr<TlsHandshakeQueue> handshakes_;
 };
 
 }  // namespace eagerpipe

@@ -46,6 +46,8 @@ class Connection final : private SocketHandler {
   const std::string& get_peer_name() const { return peer_name_; }
   /// Of the frame that is being reported.
   TimePoint get_arrival_time() const { return socket_->get_arrival_time(); }
+  PeerHostState get_peer_host_state() const { return socket_->get_peer_host_state(); }
+  void enable_keepalive() { socket_->enable_keepalive(); }
   DescriptorUsage get_descriptor_usage() const { return socket_->get_descriptor_usage(); }
   /// False within a host. Such bytes count in no PortStatus.
   bool uses_port() const { return uses_port_; }

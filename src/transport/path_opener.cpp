@@ -10,7 +10,6 @@ constexpr Duration kPeriod = 1s;
 constexpr double kHeavyUtilization = 0.01;
 /// So many bytes between two ticks are a large chunk, which should use every port.
 constexpr size_t kHeavyBurstBytes = 2U << 20;
-constexpr Duration kSlowQueueDelay = 100ms;
 /// How long extra paths stay open after they were last needed.
 constexpr Duration kHoldDuration = 30s;
 /// While no path is healthy, another is opened at this interval.
@@ -45,12 +44,6 @@ bool PathOpener::record_bytes(size_t bytes) {
   tick_bytes_ += bytes;
   is_period_heavy_ = is_period_heavy_ || period_bytes_ >= heavy_bytes_ || tick_bytes_ >= kHeavyBurstBytes;
   return (is_period_heavy_ || is_always_heavy_) && !std::exchange(is_heavy_, true);
-}
-
-void PathOpener::record_queue_delay(Duration delay) {
-  if (delay > kSlowQueueDelay) {
-    record_bytes(heavy_bytes_);
-  }
 }
 
 void PathOpener::request_cross_paths(TimePoint now) {

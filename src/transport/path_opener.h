@@ -20,8 +20,7 @@ class PathOpener {
 
   /// Accounts for data in either direction. Returns true if the link has just become heavy.
   bool record_bytes(size_t bytes);
-  /// A light link whose data waits may be on a slow port.
-  void record_queue_delay(Duration delay);
+  void mark_heavy() { record_bytes(heavy_bytes_); }
   void request_cross_paths(TimePoint now);
   /// Ends a period in which the link sent `sent_bytes`. Cross pairs open on trial while it `is_unbalanced`, because
   /// they cost throughput unless the two ends have different slow ports. Returns the paths of a failed trial, which the

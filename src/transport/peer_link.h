@@ -118,6 +118,10 @@ class PeerLink final : private ConnectionHandler {
   bool has_healthy_path() const;
   /// On the connecting side: the link has two paths for its only pair of ports.
   bool has_spare_path() const;
+  /// Whether any connection has at least `min_state`.
+  bool has_peer_host_state(PeerHostState min_state) const;
+  /// Returns whether an overdue handshake may continue.
+  bool extend_control_handshake();
   bool is_awaiting_answer() const;
 
   /// The next ping of an idle reader's link. Any input or output clears it.

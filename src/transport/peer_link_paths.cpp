@@ -11,6 +11,8 @@ namespace {
 /// the longest backoff, a reader without a map still leaves a silent sink within P3's limit (journal/idle-readers.md).
 constexpr Duration kPingBackoffDelay = 10s;
 constexpr Duration kMaxPingBackoff = 5s;
+/// A proxy may keep acknowledging a connection that leads nowhere.
+constexpr Duration kMaxControlHandshakeDuration = 60s;
 /// A path is stalled when an answer is this much later than its round trip. It includes the acknowledgment delay.
 constexpr Duration kStallTimeout = 2 * kTickInterval - 5ms;
 /// A ping that is answered this soon after its round trip shows that the peer is running.
@@ -23,6 +25,7 @@ constexpr Duration kMaxRescueDelay = 4s;
 /// TCP's initial retransmission timeout. A longer wait on a client's network suggests lost packets.
 constexpr Duration kCongestionDelay = 1s;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kSlowQueueDelay = 100ms;
 constexpr Duration kBalancePeriod = 500ms;
 
 }  // namespace
@@ -73,11 +76,20 @@ void PeerLink::include_path(size_t index) {
 void PeerLink::open_paths() {
   // If a client's own network is congested, a connection to another port only adds to that.
   // A spare path reaches no other port, so only replace_silent_connection opens it.
-  const Duration min_wait_duration =
-      has_spare_path() ? Duration::max() : std::min(4 * timeouts_.get_network_delay(), kMaxRescueDelay);
+  // If the port works and the process is slow, the further handshakes of thousands of clients would overload that.
+  const bool is_process_slow =
+      timeouts_.is_adaptive() && !has_healthy_path() && has_peer_host_state(PeerHostState::kResponsive);
+  const Duration min_wait_duration = has_spare_path() || is_process_slow
+                                         ? Duration::max()
+                                         : std::min(4 * timeouts_.get_network_delay(), kMaxRescueDelay);
   while (Path* path = opener_->find_path_to_open(context_.loop.get_time(), state_ == State::kOpen, min_wait_duration)) {
     open_path(*path);
   }
+}
+
+bool PeerLink::has_peer_host_state(PeerHostState min_state) const {
+  return std::ranges::any_of(
+      paths_, [&](const Path& path) { return path.connection && path.connection->get_peer_host_state() >= min_state; });
 }
 
 bool PeerLink::has_spare_path() const {
@@ -331,7 +343,11 @@ void PeerLink::tick_paths(Duration elapsed) {
   }
   review_path_balance();
   if (opener_ && state_ < State::kClosing) {
-    opener_->record_queue_delay(sender_.get_queue_delay());
+    // A light link whose data waits may be on a slow port, unless that data has reached the peer's host.
+    if (sender_.get_queue_delay() > kSlowQueueDelay &&
+        !(timeouts_.is_adaptive() && has_peer_host_state(PeerHostState::kCaughtUp))) {
+      opener_->mark_heavy();
+    }
     opener_->tick(context_.loop.get_time(), best_rate);
     open_paths();
     if (Path* path = opener_->find_path_to_close(context_.loop.get_time())) {
@@ -386,6 +402,21 @@ TimePoint PeerLink::compute_ping_time() const {
   return last_receive_time_ + idle_limit + std::min(timeouts_.get_answer_delay(), kMaxStallExtension);
 }
 
+/// A paused controller answers the handshake as soon as it resumes. New attempts of all nodes would only fill its
+/// accept queue with closed connections (journal/client-maps.md).
+bool PeerLink::extend_control_handshake() {
+  if (hello_.service != Service::kControl || state_ != State::kConnecting ||
+      silence_duration_ > kMaxControlHandshakeDuration) {
+    return false;
+  }
+  for (Path& path : paths_) {
+    if (path.connection) {
+      path.connection->enable_keepalive();
+    }
+  }
+  return has_peer_host_state(PeerHostState::kResponsive);
+}
+
 void PeerLink::check_liveness(Duration elapsed) {
   const Duration timeout = state_ == State::kClosing ? timeouts_.get_progress_timeout(1)
                                                      : timeouts_.get_silence_timeout(!sender_.has_round_trip());
@@ -396,6 +427,9 @@ void PeerLink::check_liveness(Duration elapsed) {
   const bool is_unanswered = std::ranges::none_of(
       paths_, [&](const Path& path) { return path.connection && path.get_overdue_duration() <= answer_timeout; });
   if (silence_duration_ + 2 * kTickInterval > timeout || is_unanswered) {
+    if (extend_control_handshake()) {
+      return;
+    }
     if (state_ == State::kOpen) {
       timeouts_.record_timeout();
     }

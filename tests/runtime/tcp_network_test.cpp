@@ -51,6 +51,16 @@ TEST_F(TcpNetworkTest, ReportsARefusedConnection) {
   EXPECT_FALSE(client.is_connected);
 }
 
+TEST_F(TcpNetworkTest, PeerHostRespondsUntilThePeerCloses) {
+  client.attach(network.connect(0, reserved.address));
+  ASSERT_TRUE(run_until(loop, [&] { return client.is_connected && server.socket != nullptr; }));
+  EXPECT_EQ(client.socket->get_peer_host_state(), PeerHostState::kCaughtUp);
+  server.socket.reset();
+  EXPECT_TRUE(run_until(loop, [&] {
+    return client.socket == nullptr || client.socket->get_peer_host_state() == PeerHostState::kUnknown;
+  }));
+}
+
 TEST_F(TcpNetworkTest, WritingToAClosedPeerEndsTheSocketWithoutASignal) {
   client.attach(network.connect(0, reserved.address));
   ASSERT_TRUE(run_until(loop, [&] { return client.is_connected && server.socket != nullptr; }));

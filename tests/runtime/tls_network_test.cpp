@@ -59,6 +59,14 @@ TEST_F(TlsNetworkTest, TransfersInBothDirectionsAndDeliversAllBytesBeforeTheClos
   EXPECT_EQ(client.wrong_byte_count + server.wrong_byte_count, 0);
 }
 
+TEST_F(TlsNetworkTest, NodeConnectsWithItsProtocolList) {
+  TlsNetwork node_network(client_process, client_process, files);
+  client.send(1000);
+  client.attach(node_network.connect(0, address));
+  EXPECT_TRUE(simulation.run_until([&] { return server.received_bytes == 1000; }));
+  client.socket.reset();
+}
+
 TEST_F(TlsNetworkTest, ReplacesItsKeyAfterTheRecordLimitAndLosesNothing) {
   LinkEmulator emulator({.port_rates_mbit_s = {0}});
   EmulatedNetwork counted_network(client_process, client_process, emulator);
