@@ -1,6 +1,7 @@
 #include "client/tap_client.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include <fmt/core.h>
@@ -25,6 +26,8 @@ constexpr Duration kNameInUseRetryDelay = 250ms;
 /// Shorter refusals are usual in an overload, in which a search for another primary would only add connections.
 constexpr Duration kRefusalSearchDelay = 2s;
 constexpr Duration kTransitCheckInterval = 100ms;
+/// A link closes if it has no stream at two checks in a row.
+constexpr Duration kLinkExpiryInterval = 5s;
 constexpr int kMaxProgressAttemptCount = 4;
 /// A bulk transfer never catches up, so a failure's backlog yields for at most this long.
 constexpr Duration kMaxCatchUpTime = 2 * kLoadControl.max_refusal_time;
@@ -44,7 +47,12 @@ class TapClient::IngressLink final : public LinkHandler {
   ~IngressLink() override { client_.map_follower_.forget_link(link.get()); }
 
   void on_message(MessageType type, ByteView body) override { client_.map_follower_.handle_message(*link, type, body); }
-  void on_peer_silent() override { client_.primaries_.search_successors(shard_); }
+  void on_connected() override { is_connected_ = true; }
+
+  void on_peer_silent() override {
+    // A handshake may be waiting behind those of thousands of taps, and a search would triple their number.
+    is_connected_ ? client_.primaries_.search_successors(shard_) : client_.map_.request_update();
+  }
 
   void on_link_closed(const LinkError& link_error) override {
     error = link_error;
@@ -70,10 +78,13 @@ class TapClient::IngressLink final : public LinkHandler {
   std::unique_ptr<Link> link;
   LinkError error;
   TimePoint retry_time;
+  /// At the last close_unused_links.
+  bool was_unused = false;
 
  private:
   TapClient& client_;
   ShardId shard_;
+  bool is_connected_ = false;
   /// Of the first since the last acknowledgment.
   std::optional<TimePoint> partial_delivery_time_;
 };
@@ -86,24 +97,30 @@ TapClient::TapClient(EventLoop& loop, BufferPool& pool, Transport& transport, Ma
       settings_(settings),
       map_follower_(loop, map, [this] { return select_map_link(); }),
       primaries_(loop, transport, map, &ClusterMap::ingress_partitions, [this] { follow_map(); }),
+      expiry_timer_(loop, [this] { close_unused_links(); }),
       subscription_(map, [this] { follow_map(); }) {}
 
 TapClient::~TapClient() = default;
 
+bool TapClient::has_stream(absl::FunctionRef<bool(const TapStream&)> is_selected) const {
+  return std::ranges::any_of(groups_, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.streams, [&](const TapStream* stream) { return is_selected(*stream); });
+  });
+}
+
 bool TapClient::take_transfer_progress() {
-  bool has_progress = false;
-  for (const auto& entry : links_) {
-    const auto is_transferring = [&](const TapStream* stream) {
-      return stream->primary_ == entry.first && stream->state_ == TapStream::State::kSending &&
-             ((stream->unsent_bytes_ && !stream->header_) || stream->channel_->is_in_transit()) &&
-             stream->attempt_count_ <= kMaxProgressAttemptCount;
-    };
-    if (const uint64_t bytes = count_acknowledged_bytes(entry.first);
-        entry.second->take_progress(std::exchange(reported_bytes_[entry.first], bytes) < bytes)) {
-      has_progress = has_progress || std::ranges::any_of(streams_, is_transferring);
+  std::set<ShardId> progressing_shards;
+  for (const auto& [shard, link] : links_) {
+    if (const uint64_t bytes = count_acknowledged_bytes(shard);
+        link->take_progress(std::exchange(reported_bytes_[shard], bytes) < bytes)) {
+      progressing_shards.insert(shard);
     }
   }
-  return has_progress;
+  return !progressing_shards.empty() && has_stream([&](const TapStream& stream) {
+    return stream.state_ == TapStream::State::kSending &&
+           ((stream.unsent_bytes_ && !stream.header_) || stream.channel_->is_in_transit()) &&
+           stream.attempt_count_ <= kMaxProgressAttemptCount && progressing_shards.contains(stream.primary_);
+  });
 }
 
 uint64_t TapClient::count_acknowledged_bytes(ShardId shard) {
@@ -118,9 +135,11 @@ TransferWindow& TapClient::get_window(ShardId shard) {
 
 void TapClient::reset_links(Duration spread) {
   links_.clear();
-  for (TapStream* stream : streams_) {
-    if (stream->state_ != TapStream::State::kEnded) {
-      stream->disconnect(spread);
+  for (const auto& [id, group] : groups_) {
+    for (TapStream* stream : group.streams) {
+      if (stream->state_ != TapStream::State::kEnded) {
+        stream->disconnect(spread);
+      }
     }
   }
 }
@@ -129,37 +148,65 @@ TapClient::IngressLink& TapClient::get_link(ShardId shard) {
   std::unique_ptr<IngressLink>& entry = links_[shard];
   if (entry == nullptr || (entry->link == nullptr && loop_.get_time() >= entry->retry_time)) {
     entry = std::make_unique<IngressLink>(*this, shard);
+    if (!expiry_timer_.is_active()) {
+      expiry_timer_.start_periodic(kLinkExpiryInterval);
+    }
   }
+  entry->was_unused = false;
   return *entry;
+}
+
+void TapClient::close_unused_links() {
+  // The last link stays for the tap's next stream, and for its map.
+  for (auto entry = links_.begin(); entry != links_.end() && links_.size() > 1;) {
+    IngressLink& ingress = *entry->second;
+    const bool is_unused = ingress.link == nullptr || ingress.link->get_sender_count() == 0;
+    if (std::exchange(ingress.was_unused, is_unused) && is_unused) {
+      count_acknowledged_bytes(entry->first);
+      map_follower_.replace_link(ingress.link.get());
+      entry = links_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+  if (links_.size() <= 1) {
+    expiry_timer_.cancel();
+  }
 }
 
 void TapClient::follow_map() {
   std::erase_if(links_, [this](const auto& entry) {
     return !map_.get().is_incarnation_running(entry.first.node, entry.second->incarnation);
   });
-  for (TapStream* stream : streams_) {
-    stream->follow_map();
+  for (auto& [id, group] : groups_) {
+    if (id < map_.get().ingress_partitions.size()) {
+      const PartitionInfo& partition = map_.get().ingress_partitions[id];
+      const PartitionStatus status{partition.epoch, partition.state, partition.has_complete_backup(),
+                                   primaries_.get_primary(id)};
+      if (std::exchange(group.followed_status, status) == status) {
+        continue;
+      }
+    }
+    std::ranges::for_each(group.streams, &TapStream::follow_map);
   }
 }
 
 Link* TapClient::select_map_link() const {
   Link* link = nullptr;
-  for (const TapStream* stream : streams_) {
-    if (stream->state_ == TapStream::State::kDisconnected) {
-      return nullptr;
+  const bool is_searching = has_stream([&](const TapStream& stream) {
+    if (link == nullptr && stream.state_ == TapStream::State::kSending && links_.contains(stream.primary_)) {
+      link = links_.at(stream.primary_)->link.get();
     }
-    if (const auto entry = links_.find(stream->primary_);
-        stream->state_ == TapStream::State::kSending && entry != links_.end()) {
-      link = entry->second->link.get();
-    }
-  }
-  return link;
+    return stream.state_ == TapStream::State::kDisconnected;
+  });
+  return is_searching ? nullptr : link;
 }
 
 TapStream::TapStream(TapClient& client, std::string tenant, std::string name, TapStreamHandler& handler)
     : client_(client),
       handler_(handler),
-      position_(client.streams_.insert(client.streams_.end(), this)),
+      group_(&client.groups_[TapClient::kNoPartition]),
+      position_(group_->streams.insert(group_->streams.end(), this)),
       request_{.tenant = std::move(tenant),
                .name = std::move(name),
                .tap_id = client.loop_.generate_random() | 1,
@@ -169,23 +216,26 @@ TapStream::TapStream(TapClient& client, std::string tenant, std::string name, Ta
       chunk_timeout_(client.settings_.reply_timeout),
       timer_(client.loop_, [this] { on_timer(); }),
       pacing_timer_(client.loop_, [this] { send_chunks(); }),
-      send_task_(client.loop_, [this] { send_chunks(); }) {
+      send_task_(client.loop_, [this] { send_chunks(); }),
+      opening_claim_([this] { connect(); }) {
   timer_.start_after(0s);
 }
 
 TapStream::~TapStream() {
-  leave_windows();
-  client_.streams_.erase(position_);
+  leave_window();
+  group_->streams.erase(position_);
 }
 
-void TapStream::leave_windows() {
+void TapStream::leave_window() {
   unlink();
-  for (auto& [shard, window] : client_.windows_) {
-    window.remove_sender(*this);
+  if (window_ != nullptr) {
+    std::exchange(window_, nullptr)->remove_sender(*this);
   }
 }
 
 void TapStream::wake() {
+  may_have_input_ = true;
+  opening_claim_.expedite();
   send_task_.schedule();
 }
 
@@ -247,6 +297,11 @@ void TapStream::follow_map() {
   }
 }
 
+ShardId TapStream::look_up_primary() {
+  group_->followed_status.reset();
+  return client_.primaries_.get_primary(partition_);
+}
+
 void TapStream::connect() {
   const ClusterMap& map = client_.map_.get();
   if (std::max(request_.tenant.size(), request_.name.size()) > kMaxNameBytes) {
@@ -259,10 +314,12 @@ void TapStream::connect() {
     return;
   }
   partition_ = map.get_partition(request_.tenant, request_.name);
+  TapClient::StreamGroup& group = client_.groups_[partition_];
+  group.streams.splice(group.streams.end(), std::exchange(group_, &group)->streams, position_);
   client_.map_follower_.add_partition(partition_);
   const PartitionInfo& partition = map.ingress_partitions[partition_];
   partition_epoch_ = partition.epoch;
-  primary_ = client_.primaries_.get_primary(partition_);
+  primary_ = look_up_primary();
   if (partition.state == PartitionState::kLost) {
     refuse({StreamRefused::Cause::kDataLost, fmt::format("every copy of ingress partition {} is lost", partition_)});
   } else if (map.find_endpoint(primary_) == nullptr) {
@@ -271,7 +328,8 @@ void TapStream::connect() {
   } else if (const TapClient::IngressLink& ingress = client_.get_link(primary_); ingress.link == nullptr) {
     client_.primaries_.search_partition(partition_);
     retry_connection(ingress.error.message);
-  } else {
+  } else if (opening_claim_.acquire(client_.opening_queues_.try_emplace(primary_, client_.loop_).first->second,
+                                    may_have_input_ || !is_opened_ || accepted_sequence_ < started_sequence_)) {
     channel_ = ingress.link->open_channel(mix_bits(request_.tap_id), *this);
     send_open();
   }
@@ -305,7 +363,8 @@ void TapStream::send_status() {
 }
 
 void TapStream::disconnect(Duration max_delay) {
-  leave_windows();
+  leave_window();
+  opening_claim_.release();
   channel_.reset();
   state_ = State::kDisconnected;
   timer_.start_after(draw_delay(client_.loop_, 0s, max_delay));
@@ -320,6 +379,7 @@ void TapStream::retry_connection(std::string reason) {
 
 void TapStream::end() {
   state_ = State::kEnded;
+  opening_claim_.release();
   channel_.reset();
   timer_.cancel();
 }
@@ -363,6 +423,7 @@ void TapStream::on_reply(MessageType type, ByteView body) {
   if (client_.are_replies_dropped_) {
     return;
   }
+  opening_claim_.release();
   if (type == ChunksAccepted::kType && (state_ == State::kSending || state_ == State::kBusy)) {
     const auto accepted = decode<ChunksAccepted>(body);
     apply_grant(accepted.grant_end_offset);
@@ -437,7 +498,7 @@ void TapStream::handle_opened(const StreamOpened& opened) {
 
 void TapStream::handle_redirect(const PrimaryHint& hint) {
   client_.primaries_.follow_redirect(hint);
-  if (const ShardId primary = client_.primaries_.get_primary(partition_); std::exchange(primary_, primary) != primary) {
+  if (const ShardId primary = look_up_primary(); std::exchange(primary_, primary) != primary) {
     // Two holders that name each other during an election must not keep the tap in a loop.
     disconnect(std::exchange(has_been_redirected_, true) ? client_.settings_.initial_reconnect_delay : 0s);
   } else {
@@ -448,7 +509,7 @@ void TapStream::handle_redirect(const PrimaryHint& hint) {
 void TapStream::handle_busy(const Busy& busy) {
   // A primary that is cut off from its followers replies busy also after its replacement.
   refusal_time_ = refusal_time_.value_or(client_.loop_.get_time());
-  if (client_.loop_.get_time() - *refusal_time_ >= kRefusalSearchDelay) {
+  if (!busy.is_primary_confirmed && client_.loop_.get_time() - *refusal_time_ >= kRefusalSearchDelay) {
     client_.primaries_.search_partition(partition_);
   }
   if (state_ == State::kOpening) {
@@ -571,6 +632,7 @@ void TapStream::start_chunk() {
     return;
   }
   const std::optional<TapChunk> chunk = handler_.start_chunk(send_sequence_);
+  may_have_input_ = chunk.has_value();
   update_share(chunk.has_value());
   if (!chunk) {
     return;
@@ -595,8 +657,11 @@ void TapStream::start_chunk() {
 bool TapStream::try_begin_transfer() {
   const ChunkInfo& chunk = header_->chunk;
   if (chunk.byte_count == 0 || chunk.offset < grant_end_offset_) {
-    return !client_.settings_.has_transfer_window || max_bytes_per_s_ > 0 ||
-           client_.get_window(primary_).try_start(*this, chunk.byte_count);
+    if (!client_.settings_.has_transfer_window || max_bytes_per_s_ > 0) {
+      return true;
+    }
+    window_ = &client_.get_window(primary_);
+    return window_->try_start(*this, chunk.byte_count);
   }
   if (!std::exchange(is_grant_requested_, true)) {
     const uint64_t ready_offset = std::max(handler_.get_ready_offset(), chunk.offset + chunk.byte_count);

@@ -7,6 +7,9 @@
 #include <optional>
 #include <string>
 
+#include <absl/functional/function_ref.h>
+
+#include "client/opening_queue.h"
 #include "client/tap_map_follower.h"
 #include "client/transfer_window.h"
 #include "protocol/tap_messages.h"
@@ -99,11 +102,34 @@ class TapClient {
   friend class TapStream;
   class IngressLink;
 
+  /// What TapStream::follow_map depends on.
+  struct PartitionStatus {
+    uint32_t epoch = 0;
+    PartitionState state = PartitionState::kWaiting;
+    bool has_complete_backup = false;
+    ShardId primary;
+
+    bool operator==(const PartitionStatus&) const = default;
+  };
+
+  /// A change visits only the streams of the partitions that it concerns.
+  struct StreamGroup {
+    std::list<TapStream*> streams;
+    /// Every stream of the group has followed this status. Empty after one has looked up its primary by itself.
+    std::optional<PartitionStatus> followed_status;
+  };
+
+  /// The key of the streams that have not seen a map.
+  static constexpr size_t kNoPartition = SIZE_MAX;
+
   IngressLink& get_link(ShardId shard);
   TransferWindow& get_window(ShardId shard);
   /// Over all links that the shard has had.
   uint64_t count_acknowledged_bytes(ShardId shard);
+  bool has_stream(absl::FunctionRef<bool(const TapStream&)> is_selected) const;
   void follow_map();
+  /// Each link costs its shard pings, and a tap's partitions may visit every shard in time.
+  void close_unused_links();
   Link* select_map_link() const;
 
   EventLoop& loop_;
@@ -115,11 +141,14 @@ class TapClient {
   TapMapFollower map_follower_;
   std::map<ShardId, std::unique_ptr<IngressLink>> links_;
   std::map<ShardId, TransferWindow> windows_;
+  std::map<ShardId, OpeningQueue> opening_queues_;
   /// The result of count_acknowledged_bytes, and that at the last take_transfer_progress.
   std::map<ShardId, uint64_t> acknowledged_bytes_;
   std::map<ShardId, uint64_t> reported_bytes_;
-  std::list<TapStream*> streams_;
+  /// By partition. No entry is ever removed.
+  std::map<size_t, StreamGroup> groups_;
   PrimaryLocator primaries_;
+  Timer expiry_timer_;
   MapView::Subscription subscription_;
 };
 
@@ -178,11 +207,13 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
 
   void on_timer();
   void follow_map();
+  /// Returns the partition's primary, which may be newer than the one that the stream's group has followed.
+  ShardId look_up_primary();
   void connect();
   void send_open();
   void send_status();
   void disconnect(Duration max_delay);
-  void leave_windows();
+  void leave_window();
   void retry_connection(std::string reason);
   void end();
   void refuse(const StreamRefused& refusal);
@@ -212,6 +243,7 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
 
   TapClient& client_;
   TapStreamHandler& handler_;
+  TapClient::StreamGroup* group_;
   std::list<TapStream*>::iterator position_;
   OpenStream request_;
   State state_ = State::kDisconnected;
@@ -269,12 +301,17 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   std::unique_ptr<TapStatus> status_;
   bool is_status_sent_ = false;
   TimePoint status_time_ = TimePoint::max();
+  /// False if the handler has had no chunk, and has not called `wake` since.
+  bool may_have_input_ = true;
 
+  /// Null unless the stream has used the window of `primary_` since it connected.
+  TransferWindow* window_ = nullptr;
   std::unique_ptr<ChannelSender> channel_;
   /// The reconnect delay, the busy delay or the reply timeout, according to state_.
   Timer timer_;
   Timer pacing_timer_;
   Task send_task_;
+  OpeningQueue::Claim opening_claim_;
 };
 
 }  // namespace eagerpipe

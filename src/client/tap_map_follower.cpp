@@ -59,7 +59,7 @@ void TapMapFollower::handle_message(const Link& link, MessageType type, ByteView
     throw FormatError("ingress sent a control message of type " + std::to_string(type) + " without a request");
   }
   if (const auto update = assembler_.add_fragment(body)) {
-    map_ = apply_map_update(*map_, *update);
+    map_ = apply_map_update(*map_, *update, view_.get_shared());
     update_task_.schedule();
   }
 }
@@ -69,6 +69,13 @@ void TapMapFollower::update_view() {
   // Many taps of one process then share one copy of each version.
   if (view_.get().version == map_->version && view_.get().lineage == map_->lineage) {
     map_ = view_.get_shared();
+  }
+}
+
+void TapMapFollower::replace_link(const Link* link) {
+  if (link != nullptr && link == link_) {
+    link_ = nullptr;
+    start_following();
   }
 }
 

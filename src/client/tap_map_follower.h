@@ -25,6 +25,8 @@ class TapMapFollower {
   void handle_message(const Link& link, MessageType type, ByteView body);
   /// Precedes the destruction of each link that `select_link` may have returned.
   void forget_link(const Link* link);
+  /// May precede forget_link for a link that works but has no stream. Another then supplies the maps.
+  void replace_link(const Link* link);
 
  private:
   void start_following();

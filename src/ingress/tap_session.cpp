@@ -20,6 +20,8 @@ constexpr Duration kBackupTimeout = 150ms;
 constexpr Duration kStarvedBackupTimeout = 1s;
 /// A tap that awaits a Grant repeats its request only to update its backlog, after up to this time.
 constexpr Duration kMaxRequestInterval = 4s;
+/// A shard that has heard nothing of the leader or a follower for this long may have been replaced.
+constexpr Duration kIsolationTimeout = 1s;
 constexpr std::string_view kTombstonesReason =
     "the ingress log is full of the tombstones of finished streams; raise log.limit_bytes or lower "
     "ingress.tombstone_lifetime_s on the ingress nodes";
@@ -631,7 +633,11 @@ TapSession::Outcome TapSession::reply_busy(uint64_t sequence, std::string_view r
 }
 
 TapSession::Outcome TapSession::send_busy(uint64_t sequence, std::string_view reason, Duration retry_delay) {
-  channel_->reply(Busy{sequence, static_cast<uint32_t>(retry_delay / 1ms), std::string(reason)});
+  const ShardContext& context = ingress_.get_context();
+  const bool is_primary_confirmed =
+      stream_ != nullptr && context.loop.get_time() - context.map.get_confirmation_time() < kIsolationTimeout &&
+      !ingress_.get_log().is_follower_stalled(stream_->get_log().get_partition(), kIsolationTimeout);
+  channel_->reply(Busy{sequence, static_cast<uint32_t>(retry_delay / 1ms), std::string(reason), is_primary_confirmed});
   is_request_unanswered_ = false;
   ++ingress_.get_counters().busy_reply_count;
   ++tenant_->busy_reply_count;

@@ -268,10 +268,13 @@ struct Busy {
   uint64_t sequence = 0;
   uint32_t retry_delay_ms = 0;
   std::string reason;
+  /// The shard reaches its followers and the leading controller, so it would learn of a successor and redirect the tap.
+  bool is_primary_confirmed = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(sequence, retry_delay_ms, reason);
+    serialize_appended(archive, is_primary_confirmed);
   }
 };
 

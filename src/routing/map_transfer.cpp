@@ -274,6 +274,13 @@ std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteV
   return apply_delta(base, decode_delta(update));
 }
 
+std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update,
+                                                   std::shared_ptr<const ClusterMap> known_map) {
+  MapDelta delta = decode_delta(update);
+  const bool is_known = delta.version == known_map->version && delta.lineage == known_map->lineage;
+  return is_known ? std::move(known_map) : apply_delta(base, std::move(delta));
+}
+
 std::shared_ptr<const ClusterMap> apply_newer_map_update(const ClusterMap& base, ByteView update) {
   MapDelta delta = decode_delta(update);
   return delta.version > base.version ? apply_delta(base, std::move(delta)) : nullptr;

@@ -23,6 +23,9 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const Pee
 size_t get_map_content_size(ByteView update);
 /// Throws FormatError if `update` is damaged, or is a delta from another version than that of `base`.
 std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update);
+/// The same, but returns `known_map` instead of a copy if `update` yields its version.
+std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update,
+                                                   std::shared_ptr<const ClusterMap> known_map);
 /// The same, but returns null if `update` yields no higher version than that of `base`.
 std::shared_ptr<const ClusterMap> apply_newer_map_update(const ClusterMap& base, ByteView update);
 

@@ -63,6 +63,56 @@ class TapClientTest : public ClientFixture, public TapStreamHandler {
   TapStream stream{tap, "tenant", "name", *this};
 };
 
+TEST_F(TapClientTest, BoundsUnansweredOpeningsAndReopensStreamsWithInputFirst) {
+  constexpr size_t kStreamCount = 2000;
+  chunk_count = 0;
+  std::deque<TapStream> streams;
+  while (streams.size() < kStreamCount - 1) {
+    streams.emplace_back(tap, "tenant", std::to_string(streams.size()), *this);
+  }
+  // Opens the streams that have asked, and returns their names.
+  const auto answer_requests = [&](RecordingServer& server) {
+    simulation.run_for(200ms);
+    std::vector<std::string> names;
+    for (RecordingChannel& channel : server.channels) {
+      if (!channel.messages.empty()) {
+        names.push_back(decode<OpenStream>(std::exchange(channel.messages, {}).front().body).name);
+        channel.receiver->reply(StreamOpened{});
+      }
+    }
+    return names;
+  };
+  for (size_t count = 0; count < kStreamCount; count += OpeningQueue::kMaxOpeningCount) {
+    EXPECT_EQ(answer_requests(servers[0]).size(), std::min(OpeningQueue::kMaxOpeningCount, kStreamCount - count));
+  }
+  simulation.run_for(200ms);
+  EXPECT_EQ(opened_count, kStreamCount);
+
+  set_primary(1);
+  simulation.run_for(200ms);
+  EXPECT_EQ(servers[1].channels.size(), OpeningQueue::kMaxQuietOpeningCount);
+  std::for_each(streams.begin(), streams.begin() + 100, std::mem_fn(&TapStream::wake));
+  const std::vector<std::string> names = answer_requests(servers[1]);
+  for (size_t index = 0; index < 100; ++index) {
+    EXPECT_EQ(std::ranges::count(names, std::to_string(index)), 1);
+  }
+  while (!answer_requests(servers[1]).empty()) {
+  }
+  EXPECT_EQ(servers[1].channels.size(), kStreamCount);
+  EXPECT_TRUE(std::ranges::all_of(streams, &TapStream::is_sending));
+}
+
+TEST_F(TapClientTest, ClosesTheLinkToAFormerPrimary) {
+  chunk_count = 0;
+  accept_stream(0, 0);
+  set_primary(1);
+  accept_stream(1, 0);
+  EXPECT_EQ(client.transport.get_status().link_count, 2);
+  simulation.run_for(15s);
+  EXPECT_EQ(client.transport.get_status().link_count, 1);
+  EXPECT_TRUE(stream.is_sending());
+}
+
 TEST_F(TapClientTest, BoundsUnacceptedChunks) {
   chunk_count = 7;
   RecordingChannel& channel = accept_stream(0, 0);
