@@ -13,6 +13,8 @@ namespace {
 /// Streams are maintained group by group, so that no iteration takes long. A visit costs several cache misses.
 constexpr Duration kMaintenanceInterval = 10ms;
 constexpr uint64_t kMaintenanceGroupCount = 40;
+/// A round through all groups visits at most this many quiet streams, so a shard with more visits each less often.
+constexpr uint64_t kQuietStreamsPerRound = 16384;
 /// Barriers that leave together let their snapshots share writes. A stage has also finished the deferred work of the
 /// last chunk by then, such as hashing, along with that of other streams.
 constexpr Duration kBarrierBatchDelay = 100ms;
@@ -507,22 +509,10 @@ void Ingress::run_maintenance() {
   ++maintenance_count_;
   recovery_slots_.set_stream_count(streams_.size());
   const uint64_t group_count = kMaintenanceGroupCount / (log_.get_used_bytes() > log_.get_capacity_bytes() / 2 ? 4 : 1);
+  const uint64_t quiet_round_count = 1 + streams_.size() / kQuietStreamsPerRound;
   size_t pack_count = 0;
   for (size_t id = maintenance_count_ % group_count; id < streams_by_partition_.size(); id += group_count) {
-    prefetch_group(streams_by_partition_[id], 2, [](const IngressStream* stream, size_t depth) {
-      depth == 0 ? prefetch_object(stream) : stream->prefetch_for_maintenance();
-    });
-    std::erase_if(streams_by_partition_[id], [&](IngressStream* stream) {
-      stream->run_maintenance();
-      const bool is_packed = pack_count < kMaxPackCount && pack_stream(*stream);
-      pack_count += is_packed ? 1 : 0;
-      return is_packed;
-    });
-    if (std::ranges::any_of(streams_by_partition_[id], &IngressStream::is_backlogged)) {
-      backlogged_partitions_.insert(id);
-    } else {
-      backlogged_partitions_.erase(id);
-    }
+    maintain_streams(id, (maintenance_count_ / group_count + id / group_count) % quiet_round_count == 0, pack_count);
     if (is_primary_[id]) {
       tombstones_.maintain_partition(id);
       captures_.maintain_partition(id, [&](const NameKey& name) { return find_latest_generation(id, name); });
@@ -541,6 +531,34 @@ std::optional<uint32_t> Ingress::find_latest_generation(PartitionId partition, c
     }
   }
   return generation;
+}
+
+void Ingress::maintain_streams(PartitionId partition, bool includes_quiet_streams, size_t& pack_count) {
+  std::vector<IngressStream*>& streams = streams_by_partition_[partition];
+  const auto is_due = [&](const IngressStream* stream) { return includes_quiet_streams || !stream->is_quiet(); };
+  prefetch_group(streams, 3, [&](const IngressStream* stream, size_t depth) {
+    if (depth == 0) {
+      stream->prefetch_activity();
+    } else if (is_due(stream)) {
+      depth == 1 ? prefetch_object(stream) : stream->prefetch_for_maintenance();
+    }
+  });
+  bool is_backlogged = false;
+  std::erase_if(streams, [&](IngressStream* stream) {
+    if (!is_due(stream)) {
+      return false;
+    }
+    stream->run_maintenance();
+    is_backlogged = is_backlogged || stream->is_backlogged();
+    const bool is_packed = pack_count < kMaxPackCount && pack_stream(*stream);
+    pack_count += is_packed ? 1 : 0;
+    return is_packed;
+  });
+  if (is_backlogged) {
+    backlogged_partitions_.insert(partition);
+  } else {
+    backlogged_partitions_.erase(partition);
+  }
 }
 
 bool Ingress::pack_stream(IngressStream& stream) {

@@ -173,6 +173,8 @@ class Ingress final : public Role, LogHandler {
   void run_maintenance();
   /// Releases all entries of the deleted tenants' streams, and destroys those.
   void discard_deleted_streams();
+  /// Adds the streams that it packs to `pack_count`.
+  void maintain_streams(PartitionId partition, bool includes_quiet_streams, size_t& pack_count);
   void report_slow_hop(const RouteReset& reset);
   std::vector<NodeSelector::RoutedStream> list_streams(ShardId first_hop);
   /// Nothing if the name's streams have all expired.

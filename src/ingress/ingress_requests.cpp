@@ -205,7 +205,7 @@ nlohmann::json Ingress::get_status() const {
   uint64_t disconnected_count = 0;
   uint64_t quarantined_count = 0;
   uint64_t backlog_bytes = 0;
-  for (const auto& [name, stream] : streams_) {
+  const auto add_stream_status = [&](const IngressStream* stream) {
     stream_count += stream->get_log().is_finished() ? 0 : 1;
     disconnected_count += is_disconnected(*stream) ? 1 : 0;
     quarantined_count += stream->get_log().get_quarantines().size();
@@ -222,6 +222,14 @@ nlohmann::json Ingress::get_status() const {
       const std::string& problem = stream->get_routes().get_problem();
       entry["reason"] = problem.empty() ? "the route is slow" : problem;
     }
+  };
+  for (const std::vector<IngressStream*>& streams : streams_by_partition_) {
+    prefetch_group(streams, 1, [](const IngressStream* stream, size_t /*depth*/) { prefetch_object(stream); });
+    std::ranges::for_each(streams, add_stream_status);
+  }
+  for (nlohmann::json* list : {&stalled_streams, &streams_with_drops}) {
+    std::ranges::sort(list->get_ref<nlohmann::json::array_t&>(), {},
+                      [](const nlohmann::json& entry) { return std::tie(entry["tenant"], entry["name"]); });
   }
   nlohmann::json reroute_causes;
   uint64_t reroute_count = 0;

@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/prefetch.h"
 #include "base/rate_meter.h"
 #include "ingress/demand_estimator.h"
 #include "ingress/forward_cache.h"
@@ -74,6 +75,17 @@ class IngressStream {
   void prefetch_for_commit(size_t depth) const;
   void prefetch_for_progress(size_t depth) const;
   void prefetch_for_maintenance() const;
+  /// Loads what is_quiet needs.
+  void prefetch_activity() const {
+    prefetch_object(&tap_);
+    prefetch_object(&charged_backlog_bytes_);
+    routes_.prefetch_state();
+  }
+  /// It waits only for its tap's next chunk, so run_maintenance has at most a checkpoint to request.
+  bool is_quiet() const {
+    return tap_ != nullptr && charged_backlog_bytes_ == 0 && !is_closing_ &&
+           (routes_.get_state() == RouteState::kStreaming || routes_.get_state() == RouteState::kIdle);
+  }
   void handle_commit(const EntryView& entry);
   /// Adds an accepted chunk's drop count to the stream's TapRecord, unless that has it.
   void record_dropped_packets(const ChunkInfo& chunk);

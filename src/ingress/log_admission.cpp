@@ -10,6 +10,8 @@
 namespace eagerpipe {
 namespace {
 
+/// A measurement of the blocked bytes visits every stream, which this limits to about 1% of the shard's time.
+constexpr Duration kMeasurementDelayPerStream = 20us;
 /// The state reserve passes to another stream if its user sends nothing for this time.
 constexpr Duration kReserveIdleTimeout = 4s;
 /// A shorter lack of space may be a backlog, which drains without the rest of the reserve.
@@ -151,7 +153,8 @@ void LogAdmission::run_maintenance(const IngressStreams& streams) {
   if (log_.get_used_bytes() <= log_.get_capacity_bytes() / kCapacityPerNegligibleUsage) {
     blocked_ = {};
   } else if (const TimePoint now = context_.loop.get_time(); now >= next_measurement_time_) {
-    next_measurement_time_ = now + kLoadControl.interval;
+    next_measurement_time_ =
+        now + std::max<Duration>(kLoadControl.interval, kMeasurementDelayPerStream * streams.size());
     blocked_.measure_streams(streams);
     if (exceeds_blocked_share(blocked_.get_total())) {
       blocked_.abandon_stalled_chunks(streams);

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "ingress/ingress_route.h"
 #include "ingress/poison_detector.h"
 #include "ingress/quarantine_writer.h"
@@ -23,6 +24,7 @@ class RouteController {
   explicit RouteController(IngressStream& stream);
 
   RouteState get_state() const { return state_; }
+  void prefetch_state() const { prefetch_object(&state_); }
   /// Null unless has_route(get_state()).
   IngressRoute* get_route() const { return route_.get(); }
   /// The stages' shards and then the sink's, of the last route that attached.
