@@ -15,6 +15,7 @@ identifier by which other notes cite it.
 - [A lane for 1 Gb/s of real traffic](lane-capacity.md)
 - [Summaries of a flood](floods.md)
 - [Scale](scale.md)
+- [A failover with 130,000 streams per shard](dense-shards.md)
 - [The main job on 200 machines](full-size.md)
 - [Figures of scale before 0.2.0](scale-before-0.2.0.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)

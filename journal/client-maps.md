@@ -55,7 +55,7 @@ The third attempt had 14 ingress shards on four-core machines, from which the ho
 
 | Remedy | Trigger | Connections | Change |
 | --- | --- | --- | --- |
-| A link tries the peer's other ports | No answer for 75 ms, or data that waits for 100 ms | 4 times | Not while `TCP_INFO` shows that the peer's kernel answers |
+| A link tries the peer's other ports | No answer for 75 ms, or data that waits for 100 ms | 4 times | It waits 0.4 s, or 1.5 s in a handshake, while `TCP_INFO` shows that the peer's kernel answers |
 | A tap asks the other holders | Busy replies for 2 s | 3 times | Not if the reply says that the primary is confirmed |
 | The same | A silent link | 3 times | Not before its handshake has ended |
 | A tap opens a link to a new primary | Each move | One more, for good | A link without streams closes after 5 to 10 s |
@@ -69,6 +69,18 @@ took nine of 14 ingress nodes for cut off. A shard now runs its clients' handsha
 | Handshakes on another thread | A node may have one core, and the session would have to change threads. |
 | The newest handshake first | A node's then waits least, but only by chance, and the first taps starve. |
 | No search while a tap has nothing unacknowledged | A chunk that awaits its commit would learn of a silent primary 1.1 s later. |
+| Never try another port while the kernel answers | An emulated or proxied port answers although it has failed, and a tap then stalled for 1.7 s. |
+
+`scale/taps_30000` has 28 ingress machines of six cores, so it also has more capacity than the runs that collapsed. One run each, with the last option of the table above, which waits longer than the one that was kept:
+
+| Sites | Small p50; p90; p99, ms | Elephant p50; p99, ms | Ingress cores | Longest stall, s |
+| --- | --- | --- | --- | --- |
+| 40 | 33; 63; 117 | 90; 375 | 12.4 | 1.1 |
+| 30,000, over 8 s | 34; 68; 188 | 108; 953 | 15.5 | 3.9 |
+| 30,000 at once | 51; 141; 1,370 | 156; 6,797 | 16.2 | 10.1 |
+
+All at once, every stream flowed after 11 s. **The p99 is not kept,** but both runs with 30,000 sites are invalid: the load generator's p99 delay was 54 and 655 ms, because its threads apply each map for 250 sites.
+At once, a shard still had four connections per tap for some seconds.
 
 ## Paused controllers
 
@@ -76,3 +88,6 @@ A paused controller's kernel accepts connections. Each node tried it on four por
 When three resumed after five minutes, the leader declared nine of 52 nodes down. A handshake with a controller now waits for up to 60 s while keepalive probes are answered, so it completes
 as soon as the process runs. A machine that has failed or rebooted fails the probes within 3 s, and the attempts continue as before.
 The search among peers for a newer map slows down to one attempt per minute, until one of the node's links fails.
+
+With 400 real taps and paused controllers, the whole cluster now opens 28 connections per second instead of 142, and the holders' CPU time rises by 10% instead of 50%. The aim was 20 connections.
+With 30,000 sites, 35 s without controllers caused 20 new connections per second, nearly all on one starved tap machine. Five minutes ran only before these changes: no stream was refused, and 470 connections opened per second.

@@ -35,3 +35,6 @@ So they add about 12% to the mean of the other two rows, or 0.05 cores. The aim 
 
 The 7 s above broke the aim of 2 s for a silent failure, so the option that was rejected is now added. `Subscribe` says whether a client accepts the message, and an idle reader opens a link to
 each holder of its partitions, which adds none for a reader of all. The simulated failover takes under 1.5 s, with and without etcd. The pings remain for a successor that became a holder while the reader had no map.
+
+`experiments/idle_readers` repeats the measurement on an idle 32-vCPU VM: 0.364 cores before, 0.481 with the readers, and 0.494 after them. That is 12% above the mean again, **so the aim is not shown.**
+The sinks' time without readers drifts by more than that within the run.

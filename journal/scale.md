@@ -262,3 +262,60 @@ whole one once per scenario anyway, because no build with the new load control h
 - **Weights fall in a cascade.** At 60 Gb/s, the controller lowered ingress weights 267 times and impaired 11 ingress nodes, five of them for
   delays under 65 ms. Each adds a backfill to machines that are near their limit.
 - A `decode` node had 1,612 connections, so most of its links had opened cross pairs, which cannot help on one interface.
+
+## 1,000 nodes with three holders
+
+Question: do 1,000 nodes keep P1 to P5 on real machines, now that holders elect their primary and moves have budgets? The run above stalled for 34 s.
+
+In the simulator, `simulated/storm_1000` with `--byte-scale 0.1` stalled for 1.0 s, and had two copies again after 1.3 s. It took 13 minutes and 24 GB. `small_machines_1000` itself would take about 40 minutes there, and was not run.
+
+`scale/small_machines_1000` then ran once, without link-time optimization and with logs on disks. Its 140 machines had six cores instead of four, so this is no like-for-like comparison with the 34 s. Twelve more ran the taps, and four the consumer.
+The host withheld a median of 0.6 cores per machine, and up to 2.9.
+
+| Criterion | Result |
+| --- | --- |
+| Lost, repeated, reordered or wrong, of 2,947,905 results | 0 |
+| Longest stall; the limit is 10 s | 5.5 s |
+| Unaffected streams' throughput; the limit is 80% | 98% |
+| Unaffected streams that fell below 80% in some window; the limit is 0.1% | **0.9%** |
+| The load generator's p99 delay; the limit is 10 ms | **11.9 ms, so the run is formally invalid** |
+| Full replication; ready after the start | 10.3 s; 23 s |
+| Moves of streams; of partitions; map versions per second | 54,414; 1,949; 2.1 |
+
+| Where the time went | |
+| --- | --- |
+| **It took**; the limit is the load's 45 s | **46 s** |
+| Tap machines finished: half; 90%; last | 46; 46; 46 s |
+| Consumer machines | 47; 48; 48 s |
+| Node machines, whose moves and status replies continue | 47; 51; 52 s |
+| Node machines in seconds 18 to 29: computing; in the kernel; tunnel and disk threads; withheld; idle | 9; 10; 26; 13; 42% |
+| Their disks | Busy for 41% of the time, with 2,900 writes per second |
+| Their packets | 33,000 per second, of 1.6 kB on average |
+| Their event loops | Runnable without a core for as long as they ran |
+| Small chunks: typical; slowest 1% | 97; 474 ms |
+| Elephant chunks | 195; 1,811 ms |
+| A typical traced small chunk waits, ms | 31 at its tap, 27 for the sink's backup, 24 on the link to reassembly, 15 for the ingress backup, and 6 to 8 on each other hop |
+| The slowest 1% of those | 1,160 on the link to reassembly, and 760 for a route |
+| Why the last were last | Slower machines: the reassembly node of 39% of them lost 2.5 cores, and the two worst elephants' ingress nodes 2.5 and 2.7 |
+
+The nodes use 160 core-seconds per GB, as a fifth of them did on 41 machines (158), so no cost per byte grows with the cluster. It is 20 times `kinsale`'s, because a link carries too few chunks to batch any.
+
+What limits the next factor of ten, extrapolated:
+
+| Limit | At 1,000 nodes | Remedy |
+| --- | --- | --- |
+| Every node reports to every controller five times per second, and a controller has one thread | 0.27 cores and 25 Mb/s each, so it saturates near 3,500 nodes | Aggregate the heartbeats in cells |
+| Every process copies and compares the whole map for each version | 8,192 partitions, a few milliseconds; ten times the shards need ten times the partitions, and versions | Versions that share unchanged partitions |
+| A site has a link to each ingress shard, and a consumer to each sink shard | 2,500 connections per tap machine | Keep a site's streams on few shards |
+| Some machine is always starved | It decides the p99 already, and causes 1,900 stream moves per second | |
+
+## What bounds a node's peers
+
+| Links | Bound |
+| --- | --- |
+| Replication | Eight [neighboring shards](../docs/control-plane.md#placement-and-moves), in each direction; more after moves |
+| Between stages | A window of neighboring shards, such as three of 12 decode shards for each of 140 reassembly shards |
+| Last stage to sink, and sink to ingress | Neighboring partitions are on neighboring shards in every role. A link without streams closes within 20 s |
+| Tap to ingress | One per tap and primary of its streams |
+| Consumer to sink | One per sink shard. Each collects results for 0.2 ms per sink shard, at most 20 ms, which bounds the consumer's packet rate |
+| Node to controller | Three per node, so a controller has one per node |

@@ -76,12 +76,14 @@ void PeerLink::include_path(size_t index) {
 void PeerLink::open_paths() {
   // If a client's own network is congested, a connection to another port only adds to that.
   // A spare path reaches no other port, so only replace_silent_connection opens it.
+  Duration min_wait_duration =
+      has_spare_path() ? Duration::max() : std::min(4 * timeouts_.get_network_delay(), kMaxRescueDelay);
   // If the port works and the process is slow, the further handshakes of thousands of clients would overload that.
-  const bool is_process_slow =
-      timeouts_.is_adaptive() && !has_healthy_path() && has_peer_host_state(PeerHostState::kResponsive);
-  const Duration min_wait_duration = has_spare_path() || is_process_slow
-                                         ? Duration::max()
-                                         : std::min(4 * timeouts_.get_network_delay(), kMaxRescueDelay);
+  // A middlebox may answer for a failed port, so the client only waits longer.
+  if (timeouts_.is_adaptive() && !has_healthy_path() && has_peer_host_state(PeerHostState::kResponsive)) {
+    min_wait_duration =
+        std::max(min_wait_duration, state_ == State::kOpen ? kMaxStallDuration : context_.settings.link_timeout);
+  }
   while (Path* path = opener_->find_path_to_open(context_.loop.get_time(), state_ == State::kOpen, min_wait_duration)) {
     open_path(*path);
   }
