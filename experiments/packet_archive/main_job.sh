@@ -55,7 +55,8 @@ report = json.load(open(f"{directory}/report.json"))
 metrics = report["metrics"]
 sizes = [int(line) for line in open(f"{directory}/sizes")]
 print(f"{mode}: {metrics['core_seconds_per_gb']:.2f} core-s/GB; {len(sizes)} queries of {sum(sizes) / 1e9:.1f} GB", end="")
-for name, group in metrics["groups"].items():
+for name in ["small", "elephant"] + ["limited"] * (mode == "quota"):
+    group = metrics["groups"][name]
     print(f"; {name} p99 {group['p99_latency_ms'] or float('inf'):.0f} ms, {group['delivered_mbit_s']:.0f} Mb/s, "
           f"busy {group['busy_fraction']:.4f}", end="")
 print()
