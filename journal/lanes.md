@@ -55,8 +55,18 @@ Core-s/GB in the median run of [16 lanes](../docs/performance.md#one-stream), wi
 | Sink | 0.17 | 0.09 | 0.55 | 0.31 |
 
 25 Gb/s allows a thread 0.32. The tap's first thread clears a chunk's buffer, waits for four threads to read it, finds its records and computes the stream checksum, in
-that order. On another machine, those threads and a single scan took it from 0.9 to 0.25. Single runs with 8, 10 and 24 lanes gave 18.4, 17.3 and 13.1 Gb/s, so more lanes do not help. The next steps are to read
-one chunk ahead into reused buffers, and to compute the checksum in the reading threads. Real traffic has no thread above 60% of its time; its limit was not found.
+that order. On another machine, those threads and a single scan took it from 0.9 to 0.25. Single runs with 8, 10 and 24 lanes gave 18.4, 17.3 and 13.1 Gb/s, so more lanes do not help. Real traffic has no thread above 60% of its time.
+
+**Reading one chunk ahead was tried, and removed.** It took that thread from 0.49 to 0.32 core-s/GB, but the stream's rate did not follow:
+
+| Gb/s, single runs on one machine | Mix | Real traffic |
+| --- | --- | --- |
+| Without it, 16 lanes | 13.1 | 10.8 |
+| With it, 16 lanes | 15.6, 19.3 | 7.2, 7.3 |
+| With it, 10 lanes | 14.4, 14.8 | 7.2, 7.9 |
+
+No thread was then above 80% of its time, so the limit is a wait, and was not found. The runs last 4 to 7 s, and include the stream's end, at which one thread
+writes every open flow. Longer runs, with a trace of the rounds, are the next step.
 
 For an interface, one thread captured and wrote the spool at 1.3 core-s/GB. Two now take 0.77 and 0.69 on the same machine.
 

@@ -33,14 +33,13 @@ void ChunkCutter::append(ByteView bytes) {
   commit(bytes.size());
 }
 
-Bytes ChunkCutter::extract_bytes(const Chunk& chunk, Bytes next_buffer) {
+Bytes ChunkCutter::extract_bytes(const Chunk& chunk) {
   if (chunk.bytes.data() != buffer_.data() || chunk.bytes.size() <= buffer_.capacity() / 4 * 3) {
     return {chunk.bytes.begin(), chunk.bytes.end()};
   }
-  Bytes bytes = std::exchange(buffer_, std::move(next_buffer));
-  buffer_.reserve(buffer_.empty() ? bytes.capacity() : 0);
-  buffer_.resize(std::max(buffer_.size(), end_ - start_));
-  std::copy_n(bytes.data() + start_, end_ - start_, buffer_.data());
+  Bytes bytes = std::exchange(buffer_, {});
+  buffer_.reserve(bytes.capacity());
+  buffer_.assign(bytes.data() + start_, bytes.data() + end_);
   bytes.resize(start_);
   boundary_ -= start_;
   end_ -= std::exchange(start_, 0);

@@ -51,9 +51,8 @@ class ChunkCutter {
   /// rest of that chunk, which may be empty, so no part spans a cut.
   std::optional<Chunk> take_part();
 
-  /// Returns the bytes of the chunk that was returned last, without a copy if they fill most of the buffer. The
-  /// cutter then continues in `next_buffer`, and need not clear as many bytes as that has.
-  Bytes extract_bytes(const Chunk& chunk, Bytes next_buffer = {});
+  /// Returns the bytes of the chunk that was returned last, without a copy if they fill most of the buffer.
+  Bytes extract_bytes(const Chunk& chunk);
 
   /// Frees the memory of the chunks that were returned.
   void release_memory();

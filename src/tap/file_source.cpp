@@ -2,7 +2,6 @@
 
 #include <cerrno>
 #include <cstring>
-#include <future>
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -23,57 +22,19 @@ constexpr size_t kReadBytes = 64U << 10;
 
 }  // namespace
 
-struct FileSource::Cut : ChunkCutter::Chunk {
-  Bytes own_bytes;
-};
-
 struct FileSource::OpenFile {
   OpenFile(const std::string& path, const FileDescriptor& descriptor, uint32_t chunk_bytes)
-      : path(path),
-        descriptor(descriptor),
-        content(path, descriptor),
+      : content(path, descriptor),
         reader(
             path, [this](MutableByteView destination) { return content.read_bytes(destination, false); }, false),
         cutter(chunk_bytes) {}
 
-  /// `next_buffer` is for ChunkCutter::extract_bytes. Throws Error.
-  Cut read_cut(bool reads_in_parallel, Bytes next_buffer);
-
-  const std::string& path;
-  const FileDescriptor& descriptor;
   ContentReader content;
   InputReader reader;
   ChunkCutter cutter;
   CaptureScanner scanner;
   InputPosition position;
-  /// As FileSource::get_damage, for the reads so far.
-  std::string damage;
-  /// With lanes, another thread reads the next chunk, while this one checksums the last and clears the spare buffer.
-  Bytes spare;
-  std::future<Cut> next_cut;
 };
-
-FileSource::Cut FileSource::OpenFile::read_cut(bool reads_in_parallel, Bytes next_buffer) {
-  std::optional<ChunkCutter::Chunk> chunk;
-  while (!(chunk = cutter.take_chunk())) {
-    if (reads_in_parallel && reader.is_plain()) {
-      content.accept_bytes(read_chunk_in_parallel(descriptor.get(), content.get_offset(), cutter));
-    }
-    size_t size = 0;
-    try {
-      size = reader.read(cutter.get_space(kReadBytes));
-    } catch (const FileReadError&) {  // The generation stays open, so a rerun continues it.
-      throw;
-    } catch (const Error& error) {  // What was read before the damage is still sent.
-      damage = error.what();
-    }
-    if (content.is_overwritten()) {
-      throw Error(ExitCode::kFailure, fmt::format("{} was truncated or overwritten before all of it was sent", path));
-    }
-    size > 0 ? cutter.commit(size) : cutter.finish();
-  }
-  return {*chunk, cutter.extract_bytes(*chunk, std::move(next_buffer))};
-}
 
 FileSource::FileSource(std::string path, uint32_t chunk_bytes, bool is_memory_scarce, bool reads_in_parallel)
     : path_(std::move(path)),
@@ -109,25 +70,36 @@ std::optional<InputChunk> FileSource::read_chunk() {
   if (file_ == nullptr) {
     file_ = std::make_unique<OpenFile>(path_, descriptor_, chunk_bytes_);
   }
-  Cut cut = file_->next_cut.valid() ? file_->next_cut.get() : file_->read_cut(reads_in_parallel_, {});
-  if (reads_in_parallel_ && !is_memory_scarce_ && !cut.is_last) {
-    file_->next_cut = std::async(std::launch::async, &OpenFile::read_cut, file_.get(), true, std::move(file_->spare));
-    file_->spare = Bytes(chunk_bytes_ + 2 * kReadBytes);
+  std::optional<ChunkCutter::Chunk> cut;
+  while (!(cut = file_->cutter.take_chunk())) {
+    if (reads_in_parallel_ && file_->reader.is_plain()) {
+      file_->content.accept_bytes(
+          read_chunk_in_parallel(descriptor_.get(), file_->content.get_offset(), file_->cutter));
+    }
+    size_t size = 0;
+    try {
+      size = file_->reader.read(file_->cutter.get_space(kReadBytes));
+    } catch (const FileReadError&) {  // The generation stays open, so a rerun continues it.
+      throw;
+    } catch (const Error& error) {  // What was read before the damage is still sent.
+      damage_ = error.what();
+    }
+    if (file_->content.is_overwritten()) {
+      throw Error(ExitCode::kFailure, fmt::format("{} was truncated or overwritten before all of it was sent", path_));
+    }
+    size > 0 ? file_->cutter.commit(size) : file_->cutter.finish();
   }
-  InputChunk chunk{.bytes = std::move(cut.own_bytes),
-                   .start = file_->position,
-                   .preamble = file_->scanner.encode_preamble(),
-                   .is_last = cut.is_last};
-  if (cut.plain_packet_count > 0 && !file_->scanner.has_damage()) {
-    file_->scanner.skip_packets(chunk.bytes, cut.plain_packet_count, cut.last_record_bytes);
+  InputChunk chunk{.start = file_->position, .preamble = file_->scanner.encode_preamble(), .is_last = cut->is_last};
+  if (cut->plain_packet_count > 0 && !file_->scanner.has_damage()) {
+    file_->scanner.skip_packets(cut->bytes, cut->plain_packet_count, cut->last_record_bytes);
   } else {
-    file_->scanner.scan(chunk.bytes);
+    file_->scanner.scan(cut->bytes);
   }
-  chunk.end = file_->position = {.offset = cut.offset + chunk.bytes.size(),
-                                 .checksum = extend_stream_checksum(chunk.start.checksum, cut.offset, chunk.bytes),
+  chunk.end = file_->position = {.offset = cut->offset + cut->bytes.size(),
+                                 .checksum = extend_stream_checksum(chunk.start.checksum, cut->offset, cut->bytes),
                                  .packet_count = file_->scanner.get_packet_count()};
+  chunk.bytes = file_->cutter.extract_bytes(*cut);
   if (chunk.is_last) {
-    damage_ = file_->damage;
     chunk.is_input_damaged = !damage_.empty() || chunk.end.offset == 0;
     if (const std::string damage = file_->scanner.describe_damage(); damage_.empty() && !damage.empty()) {
       damage_ = path_ + ": " + damage;

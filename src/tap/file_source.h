@@ -24,7 +24,6 @@ class FileSource final : public ChunkSource {
   const std::string& get_damage() const { return damage_; }
 
  private:
-  struct Cut;
   struct OpenFile;
 
   void open_descriptor();
