@@ -105,4 +105,5 @@ Three limits were then within 20% of each other, so raising any one gained nothi
 | 4 | 256 | 512 | 5.0 |
 
 A link may hold a ninth of the tap's pool, which is now 256 MiB. Ingress promises one tenant about 5% of its pool, which protects the others and stays. Renewing the credit
-before half of it is used gained nothing. Asking for the bytes in flight at any size cost a heavy peer among 400 two thirds of its rate, so it starts at 1 MiB.
+before half of it is used gained nothing. Real processes, with an emulated delay (`distant_tap`, single runs), carry 5.36 Gb/s locally, 4.95 with 512 MiB and 2.64 with the default.
+Asking for the bytes in flight at any size cost a heavy peer among 400 two thirds of its rate, so it starts at 1 MiB.

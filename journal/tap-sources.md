@@ -48,3 +48,11 @@ The costs: a file is not streamed during its overwrite, the old capture's unread
 
 **What the input cannot tell.** At the first read of a file, a paused overwrite and two concatenated captures have the same bytes, and an open file says nothing, because `tcpdump` has its file open too.
 So the tap sends it, and keeps the checksums around the largest step in time, where it continues if the file changes. It reports that change.
+
+## Thresholds
+
+A connection
+becomes another source if its predecessor stays active for 30 s or 16 MiB, stalls for 5 s, or overlaps its packet times by over 1 s.
+
+A pipe or connection is quiet only between records, and
+if its last packet arrived within 10 s of its timestamp. A directory and a source of uploads are never quiet.
