@@ -299,13 +299,7 @@ RoleView Controller::update_role_view(LogRole& role) {
   view.committed_indexes = role.committed_indexes;
   // A stage's shortage reaches over a third of the ingress shards. A single one also has a backlog in its log if its
   // own ports are full.
-  size_t shard_count = 0;
-  size_t limited_count = 0;
-  view.visit_reports([&](ShardId /*shard*/, const LogReport& report) {
-    ++shard_count;
-    limited_count += report.overload == Overload::kDownstream ? 1 : 0;
-  });
-  if (3 * limited_count > shard_count) {
+  if (view.compute_limiting_fraction(Overload::kDownstream) > 1.0 / 3) {
     // A shard's limit comes and goes during one overload.
     downstream_overload_end_time_ = membership_.get_time() + kLoadControl.move_cooldown;
   }

@@ -186,8 +186,7 @@ void HolderHealth::review_slowness(RoleView& view, const std::vector<PartitionIn
     return;
   }
   record.evidence = kMinSlowTime / 2;
-  const Layout layout(view, partitions);
-  const double level = std::max(layout.get_level(slowest_shard, kTransmit), layout.get_level(slowest_shard, kReceive));
+  const double level = Layout(view, partitions).get_max_level(slowest_shard);
   const auto avoided_count = static_cast<double>(std::ranges::count_if(records_, &Record::is_avoided));
   const double usual_level = 1 + avoided_count * (1 - kKeptFraction) / static_cast<double>(view.list_nodes().size());
   // Less load shortens a queue, but not a write, and an entry waits for up to two writes.
@@ -198,23 +197,32 @@ void HolderHealth::review_slowness(RoleView& view, const std::vector<PartitionIn
   if (level * speed <= usual_level * (view.is_overloaded ? kMaxSlowLoadRatioInOverload : kMaxSlowLoadRatio)) {
     const double max_level =
         level * std::min({kKeptFraction, write_factor, 1 - to_seconds(max_delay) / to_seconds(delays.stall_delay)});
+    // In an overload any node may look slow once.
+    const bool is_severe = max_delay > kSevereDelay && (!view.is_overloaded || record.max_level == 0);
     record.max_level = max_level < kMinLevel ? 0 : std::min(max_level, record.max_level);
     record.slowness.start(now_, kSlownessExclusion);
     const std::string reason = fmt::format("it delayed replication by {} ms", max_delay / 1ms);
     spdlog::info("node {} keeps {:.0f}% of a share: {}", view.nodes[node].name, 100 * record.max_level, reason);
-    record.severe_slowness = max_delay > kSevereDelay && !view.is_overloaded ? reason : "";
+    record.severe_slowness = is_severe ? reason : "";
   }
 }
 
-/// No move for load may undo a handover. A dominant partition also moves because it fills any holder.
+/// No move for load may undo a handover, unless the shard has lost the partition for carrying more than its share.
 void HolderHealth::follow_handovers(const RoleView& view, const std::vector<PartitionInfo>& partitions) {
-  const double full_load = static_cast<double>(partitions.size()) / view.count_eligible_shards();
+  std::optional<Layout> layout;
   view.visit_reports([&](ShardId primary, const LogReport& report) {
     for (const auto& [id, term, backup, is_planned] : report.leadership_changes) {
-      if (is_planned && id < partitions.size() && is_term_of_epoch(term, partitions[id].epoch) &&
-          partitions[id].holders.size() > 1 && !is_dominant(view.load->get_expected(id), full_load)) {
-        const Holders& holders = partitions[id].holders;
-        records_[holders[holders[0].shard == primary ? 1 : 0].shard.node].slowness.start(now_, kSlownessExclusion);
+      if (!is_planned || id >= partitions.size() || !is_term_of_epoch(term, partitions[id].epoch)) {
+        continue;
+      }
+      const Holders& holders = partitions[id].holders;
+      const ShardId shard = holders[0].shard == primary ? holders.back().shard : holders[0].shard;
+      if (!layout) {
+        layout.emplace(view, partitions);
+      }
+      // A dominant partition also moves because it fills any holder.
+      if (layout->get_max_level(shard) < kMaxSlowLoadRatio && !layout->is_dominant(view.load->get_expected(id))) {
+        records_[shard.node].slowness.start(now_, kSlownessExclusion);
       }
     }
   });
@@ -227,12 +235,16 @@ void HolderHealth::choose_avoided_nodes(RoleView& view) {
     return std::pair(records_[node].max_level, -records_[node].slowness.end_time);
   });
   const bool lacks_capacity = view.lacks_capacity();
+  const bool are_most_limiting = view.compute_limiting_fraction(Overload::kIngress) >= 0.5;
   ptrdiff_t free_count = count_expendable_nodes(std::ssize(nodes));
   for (const NodeId node : nodes) {
     Record& record = records_[node];
-    // A first failure may have been brief, and the other nodes cannot wait out its exclusion.
+    // A first failure or slowness may have been brief, and the other nodes cannot wait out its exclusion.
     if (lacks_capacity && record.failure.duration == kFailureExclusion) {
       record.failure.end_time = std::min(record.failure.end_time, now_);
+    }
+    if (are_most_limiting && record.slowness.duration == kSlownessExclusion && record.evidence == 0s) {
+      record.slowness.end_time = std::min(record.slowness.end_time, now_);
     }
     record.max_level = now_ < record.slowness.end_time ? record.max_level : INFINITY;
     record.is_avoided = now_ < std::max(record.failure.end_time, record.slowness.end_time) && free_count-- > 0;

@@ -19,11 +19,6 @@ inline bool is_moving(const PartitionInfo& partition) {
   return partition.holders.size() == 3;
 }
 
-/// Whether a partition with `load` alone exceeds what may move at once off a shard whose share is `full_load`.
-inline bool is_dominant(double load, double full_load) {
-  return load > kLoadControl.urgent_move_budget * full_load;
-}
-
 /// A shard transmits the bytes of its primaries twice, and receives and writes those of all its copies.
 enum LoadDirection : uint8_t { kTransmit, kReceive };
 
@@ -60,6 +55,11 @@ class Layout {
   double get_level(ShardId shard, LoadDirection direction, double added_load = 0) const {
     return (get_usage(shard).loads[direction] + added_load) / get_full_load(direction);
   }
+  double get_max_level(ShardId shard) const {
+    return std::max(get_level(shard, kTransmit), get_level(shard, kReceive));
+  }
+  /// Whether a partition with `load` alone exceeds what may move off one shard at once.
+  bool is_dominant(double load) const { return load > kLoadControl.urgent_move_budget * full_load_; }
   /// The number of steps between two shards along the ring.
   size_t get_distance(ShardId first, ShardId second) const;
 

@@ -9,6 +9,9 @@
 namespace eagerpipe {
 namespace {
 
+/// Of the role's rate to its average.
+constexpr double kMinSteadyRatio = 0.75;
+
 /// The factor by which an exponential average forgets its past in one sample.
 double compute_decay(Duration time_constant) {
   return std::exp(-to_seconds(kLoadControl.move_interval) / to_seconds(time_constant));
@@ -33,6 +36,8 @@ void LoadEstimator::update(const RoleView& view, const std::vector<PartitionInfo
   const double confidence =
       std::max(1 / (1 + std::pow(kLoadControl.negligible_bytes_per_s / shard_rate, 2)), overload_evidence_);
   const double gain = 1 - compute_decay(kLoadControl.partition_smoothing_time);
+  smoothed_total_rate_ = std::lerp(smoothed_total_rate_, total_rate, gain);
+  load_.is_falling = total_rate < kMinSteadyRatio * smoothed_total_rate_;
   // A new heavy partition lowers the relative load of all others, which is no ripple of theirs.
   double smoothed_sum = 0;
   double deviation_sum = 0;

@@ -38,6 +38,7 @@ class LoadEstimator {
   std::vector<Estimate> estimates_;
   /// From 0 to 1. A load that has recently delayed the whole role is not negligible, however low its rate is.
   double overload_evidence_ = 0;
+  double smoothed_total_rate_ = 0;
   RoleLoad load_;
 };
 

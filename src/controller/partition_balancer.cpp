@@ -15,7 +15,8 @@ constexpr double kFinalDeviation = 0.01;
 constexpr Duration kMoveCost = 40ms;
 /// A new sink primary reroutes every stream of its partition. A surge shows as an overload before this has added up.
 constexpr Duration kSinkMoveCost = 400ms;
-constexpr Duration kExcessLifetime = 4s;
+/// The accumulated excess decays, so the ripple of a shard that rests at its tolerance starts no move.
+constexpr Duration kExcessLifetime = 2s;
 
 /// After a new primary, and after a handover or a lag.
 constexpr Duration kCooldownTime = 8s;
@@ -34,8 +35,6 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
   now_ += kLoadControl.move_interval;
   histories_.resize(partitions.size());
   budget_.refill();
-  are_loads_limited_ = view.is_overloaded && (view.role == kSinkRole || view.is_downstream_overloaded ||
-                                              view.has_reported_overload(Overload::kIngress));
   MovePlanner planner(view, partitions, budget_);
   planner.relieve_full_shards();
   planner.move_misplaced_partitions();
@@ -52,22 +51,33 @@ void PartitionBalancer::balance_direction(const RoleView& view, MovePlanner& pla
   std::erase_if(triggers_[direction], [&](const auto& entry) { return !view.is_eligible(entry.first.node); });
   const double level = planner.compute_common_level(direction);
   const bool is_paused = is_stage_overloaded(view);
+  const bool are_loads_limited =
+      view.load->is_falling || (view.is_overloaded && (view.role == kSinkRole || view.is_downstream_overloaded ||
+                                                       view.has_reported_overload(Overload::kIngress)));
   std::map<ShardId, MovePlanner::Goal> goals;
   for (const ShardId shard : layout.get_eligible_shards()) {
     Trigger& trigger = triggers_[direction][shard];
     const double deviation = layout.get_level(shard, direction) - level;
     const bool is_congested = view.congested_shards.contains(shard);
-    update_trigger(trigger, view, shard, deviation, 1 / layout.get_full_load(direction));
-    trigger.is_active &= is_paused ? deviation > 0 && is_congested && view.role == kSinkRole
-                                   : !are_loads_limited_ || (deviation > 0 ? is_congested : trigger.is_joining);
+    // Room beside an oversized partition takes a move of every light one, and is lost at its next handover.
+    const bool is_tolerated = planner.has_only_tolerated_load(shard, direction) && !is_congested &&
+                              view.get_report(shard).cpu_utilization < kBusyCpuUtilization;
+    update_trigger(trigger, view, shard, is_tolerated ? 0 : deviation, 1 / layout.get_full_load(direction));
+    // In an overload a shard's load is what it could take, so only its own queue or a new shard justifies a move.
+    if (is_paused || are_loads_limited) {
+      trigger.is_active &= deviation > 0 ? is_congested : trigger.is_joining && !is_paused;
+    }
     if (const double max_level = view.observations[shard.node].max_level; level + deviation > max_level) {
       goals[shard] = {.max_level = max_level, .priority = MovePriority::kUnlimited};
-    } else if (trigger.is_active && deviation > 0) {
-      goals[shard] = {.max_level = level + kFinalDeviation,
-                      .priority = is_congested ? MovePriority::kUrgent : MovePriority::kPlanned};
-    } else if (trigger.is_active) {
+    } else if (trigger.is_active && deviation <= 0) {
       goals[shard] = {.min_level = level - kFinalDeviation,
                       .priority = trigger.is_joining ? MovePriority::kUnlimited : MovePriority::kPlanned};
+    } else if (trigger.is_active && !is_congested && deviation > kMaxTolerance + kTolerance) {
+      // A stream that has just become heavy gets only spare capacity, so it lags without causing a queue.
+      goals[shard] = {.max_level = level + kMaxTolerance, .priority = MovePriority::kUrgent};
+    } else if (trigger.is_active) {
+      goals[shard] = {.max_level = level + kFinalDeviation,
+                      .priority = is_congested ? MovePriority::kUrgent : MovePriority::kPlanned};
     }
   }
   if (!view.is_planning_round || goals.empty()) {
@@ -97,10 +107,15 @@ void PartitionBalancer::pin_costly_partitions(const RoleView& view, const std::v
     if (previous.is_valid() && previous != history.primary) {
       history.cooldown_end_time = now_ + kCooldownTime;
     }
+    if (!planner.is_oversized(id)) {
+      history.light_time = now_;
+    } else if (now_ > history.light_time + kCooldownTime) {
+      planner.tolerate_partition(id);
+    }
     const bool is_recent = now_ < history.cooldown_end_time;
     const bool is_backlogged = view.backlogged_partitions.contains(id);
     const bool has_slow_backup = view.observations[partitions[id].holders.back().shard.node].max_level == 0;
-    if (is_recent && !has_slow_backup && (is_backlogged || view.is_overloaded || planner.is_dominant(id))) {
+    if (is_recent && !has_slow_backup && (is_backlogged || view.is_overloaded)) {
       planner.freeze_partition(id);
     } else if (now_ < history.pin_end_time || (is_recent && planner.is_heavy(id)) ||
                (is_backlogged && !is_input_refused)) {
@@ -155,6 +170,7 @@ void PartitionBalancer::update_trigger(Trigger& trigger, const RoleView& view, S
   const double cost_s = to_seconds(view.role == kSinkRole ? kSinkMoveCost : kMoveCost);
   const double rate = excess - trigger.excess_s / to_seconds(kExcessLifetime);
   trigger.excess_s = std::clamp(trigger.excess_s + rate * to_seconds(kLoadControl.move_interval), 0.0, 2 * cost_s);
+  trigger.is_joining |= view.observations[shard.node].max_level < 1;
   trigger.is_joining &= deviation < 0 && (excess > 0 || trigger.is_active);
   trigger.is_active |= excess > 0 && trigger.excess_s >= cost_s;
 }

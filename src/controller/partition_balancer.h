@@ -19,7 +19,7 @@ class PartitionBalancer {
  private:
   /// Of one shard and direction.
   struct Trigger {
-    /// The shard has become eligible, and has not reached its share yet.
+    /// The shard is new or was slow, and has not reached its share yet.
     bool is_joining = true;
     /// The decaying integral over time of the deviation beyond the tolerance.
     double excess_s = 0;
@@ -32,6 +32,8 @@ class PartitionBalancer {
     /// Until then a new primary is costly, and until the later time the partition keeps the holders that carry it.
     Duration cooldown_end_time{};
     Duration pin_end_time{};
+    /// When it was last not oversized.
+    Duration light_time{};
     /// For how long its stream has lagged since the last new candidate, and the nodes that were replaced for it.
     Duration lag_time{};
     std::vector<NodeId> replaced_nodes;
@@ -53,8 +55,6 @@ class PartitionBalancer {
   Duration now_{};
   MoveBudget budget_;
   Duration catch_up_end_time_{};
-  /// In an overload a shard's load is what it could take, so only a move to a new shard adds capacity.
-  bool are_loads_limited_ = false;
 };
 
 }  // namespace eagerpipe

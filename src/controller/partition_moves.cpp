@@ -11,30 +11,29 @@
 namespace eagerpipe {
 namespace {
 
-/// The fraction of the role's load that may move at once, and the part of it that is for urgent moves.
-constexpr double kMaxMovedFraction = 0.3;
-constexpr double kReservedFraction = 0.15;
-/// The rates at which that part and the rest refill. A new primary replays about 1.3 s of its streams, so lasting moves
-/// add at most 5% to the load of the stages.
-constexpr double kReservedFractionPerSecond = 0.04;
-constexpr double kFractionPerSecond = 0.01;
+/// The fractions of the role's load that planned and urgent moves may take at once, and per second. A new primary
+/// replays about 1.3 s of its streams, so lasting moves add at most 7% to the load of the stages.
+constexpr double kMaxPlannedFraction = 0.2;
+constexpr double kMaxUrgentFraction = 0.4;
+constexpr double kPlannedFractionPerSecond = 0.01;
+constexpr double kUrgentFractionPerSecond = 0.04;
 /// What a backfill costs, relative to the replay of a new primary through all stages.
 constexpr double kBackfillCost = 1.0 / 3;
-/// One heavy partition must not exhaust the budget, because the light ones beside it may have to move next.
-constexpr double kMaxMoveCost = 0.01;
 
 /// In multiples of the mean partition's load.
 constexpr double kMaxLightLoad = 8;
+/// Of an oversized partition alone.
+constexpr double kMinOversizedLevel = 0.7;
 /// The excess of a shard's level for which a heavy partition moves. Its move delays a stream that always has a chunk in
 /// flight, so light ones remove a smaller excess.
 constexpr double kMinExcessForHeavyMove = 0.12;
+/// The heavy loads of two shards must differ by this multiple of a partition's for it to move.
+constexpr double kMinSeparationGain = 1.4;
 /// Heavy partitions that exceed this part of a shard's goal are separated in any case.
 constexpr double kMaxHeavyFraction = 0.9;
 /// A shard that is further below the common level gives no copy to one that attracts load.
 constexpr double kMaxDonorDeficit = 0.05;
-/// A shard that is busier than the first value takes load only from a busier or congested one, and above the second
-/// only from a slow one.
-constexpr double kBusyCpuUtilization = 0.5;
+/// A busier shard takes load only from a slow one.
 constexpr double kMaxCpuUtilization = 0.85;
 /// A node that a lagging partition has left earlier than this many others is tried again.
 constexpr size_t kMaxReplacedNodeCount = 4;
@@ -58,13 +57,19 @@ void start_backup_move(const RoleView& view, PartitionInfo& partition, ShardId t
 }
 
 void MoveBudget::refill() {
-  const double rate = fraction_ < kReservedFraction ? kReservedFractionPerSecond : kFractionPerSecond;
-  fraction_ = std::min(fraction_ + rate * to_seconds(kLoadControl.move_interval), kMaxMovedFraction);
+  const double interval_s = to_seconds(kLoadControl.move_interval);
+  planned_fraction_ = std::min(planned_fraction_ + kPlannedFractionPerSecond * interval_s, kMaxPlannedFraction);
+  urgent_fraction_ = std::min(urgent_fraction_ + kUrgentFractionPerSecond * interval_s, kMaxUrgentFraction);
 }
 
 bool MoveBudget::permits(MovePriority priority) const {
   return priority == MovePriority::kUnlimited ||
-         fraction_ > (priority == MovePriority::kUrgent ? 0 : kReservedFraction);
+         (priority == MovePriority::kUrgent ? urgent_fraction_ : planned_fraction_) > 0;
+}
+
+void MoveBudget::charge(MovePriority priority, double fraction) {
+  planned_fraction_ -= priority == MovePriority::kPlanned ? fraction : 0;
+  urgent_fraction_ -= priority == MovePriority::kUrgent ? fraction : 0;
 }
 
 MovePlanner::MovePlanner(const RoleView& view, std::vector<PartitionInfo>& partitions, MoveBudget& budget)
@@ -80,8 +85,8 @@ MovePlanner::MovePlanner(const RoleView& view, std::vector<PartitionInfo>& parti
     for (const auto& [shard, direction] :
          {std::pair(primary, kTransmit), std::pair(primary, kReceive), std::pair(holders.back().shard, kReceive)}) {
       Shard& state = shards_[shard];
-      state.max_loads[direction] = std::max(state.max_loads[direction], get_load(id));
       state.heavy_loads[direction] += is_heavy(id) ? get_load(id) : 0;
+      state.has_oversized_partition[direction] |= is_oversized(id);
     }
     if (partitions[id].state == PartitionState::kActive && !is_stable(id)) {
       for (const Holder& holder : holders) {
@@ -95,25 +100,36 @@ MovePlanner::MovePlanner(const RoleView& view, std::vector<PartitionInfo>& parti
 }
 
 double MovePlanner::compute_common_level(LoadDirection direction) {
-  auto total_level = static_cast<double>(layout_.get_eligible_shards().size());
-  std::vector<double> min_levels;
+  double total_level = 0;
+  double count = 0;
   for (const ShardId shard : layout_.get_eligible_shards()) {
-    if (const NodeObservation& observation = view_.observations[shard.node]; observation.is_avoided) {
-      total_level -= std::min({layout_.get_level(shard, direction), observation.max_level, 1.0});
-    } else {
-      min_levels.push_back(shards_[shard].max_loads[direction] / layout_.get_full_load(direction));
+    const NodeObservation& observation = view_.observations[shard.node];
+    const double level = layout_.get_level(shard, direction);
+    if (observation.is_avoided) {
+      total_level += level - std::min({level, observation.max_level, 1.0});
+    } else if (!shards_[shard].has_oversized_partition[direction]) {
+      total_level += level;
+      ++count;
     }
   }
-  std::ranges::sort(min_levels);
-  while (min_levels.size() > 1 && min_levels.back() * static_cast<double>(min_levels.size()) > total_level) {
-    total_level -= min_levels.back();
-    min_levels.pop_back();
-  }
-  return total_level / static_cast<double>(std::max<size_t>(min_levels.size(), 1));
+  return count > 0 ? total_level / count : 1;
 }
 
 bool MovePlanner::is_heavy(PartitionId id) const {
   return get_load(id) > kMaxLightLoad || is_dominant(id);
+}
+
+bool MovePlanner::is_oversized(PartitionId id) const {
+  return get_load(id) > std::max(kMaxLightLoad, kMinOversizedLevel * layout_.get_full_load(kTransmit));
+}
+
+void MovePlanner::tolerate_partition(PartitionId id) {
+  shards_[partitions_[id].holders.front().shard].tolerated_loads.fill(get_load(id));
+  shards_[partitions_[id].holders.back().shard].tolerated_loads[kReceive] = get_load(id);
+}
+
+bool MovePlanner::has_only_tolerated_load(ShardId shard, LoadDirection direction) {
+  return shards_[shard].heavy_loads[direction] < kMinSeparationGain * shards_[shard].tolerated_loads[direction];
 }
 
 bool MovePlanner::is_stable(PartitionId id) const {
@@ -284,8 +300,9 @@ std::optional<MovePriority> MovePlanner::judge_move(PartitionId id, LoadDirectio
                         (direction == kTransmit || source_level > to.goal.min_level - kMaxDonorDeficit);
   const MovePriority priority = std::max(excess > 0 ? from.goal.priority : MovePriority::kPlanned,
                                          attracts ? to.goal.priority : MovePriority::kPlanned);
-  if ((excess <= 0 && !attracts) || !budget_.permits(priority) || !view_.may_take_load(target) ||
-      !has_budget(target, direction, excess > 0) ||
+  if ((excess <= 0 && !attracts) ||
+      !(budget_.permits(priority) || (is_heavy(id) && priority == MovePriority::kUrgent)) ||
+      !view_.may_take_load(target) || !has_budget(target, direction, excess > 0) ||
       // Swaps are spread over many targets, whose budgets limit them.
       ((direction == kReceive || excess <= 0) && !has_budget(source, direction, excess > 0))) {
     return std::nullopt;
@@ -310,11 +327,10 @@ std::optional<MovePriority> MovePlanner::judge_move(PartitionId id, LoadDirectio
     return is_useful ? std::optional(priority) : std::nullopt;
   }
   // If light partitions cannot remove the excess, the target may exceed the source until it has shed its own.
-  const double heavy_level = from.heavy_loads[direction] / layout_.get_full_load(direction);
-  const bool is_useful =
-      to.heavy_loads[direction] / layout_.get_full_load(direction) + increase + margin < heavy_level &&
-      (lowers_maximum ? attracts || excess > kMinExcessForHeavyMove
-                      : excess > 0 && heavy_level > kMaxHeavyFraction * from.goal.max_level);
+  const double heavy_level = get_heavy_level(source, direction);
+  const bool is_useful = get_heavy_level(target, direction) + kMinSeparationGain * increase < heavy_level &&
+                         (lowers_maximum ? attracts || excess > kMinExcessForHeavyMove
+                                         : excess > 0 && heavy_level > kMaxHeavyFraction * from.goal.max_level);
   return is_useful ? std::optional(priority) : std::nullopt;
 }
 
@@ -345,10 +361,9 @@ void MovePlanner::try_move_backup_for_load(PartitionId id, LoadDirection directi
 }
 
 void MovePlanner::charge_budget(PartitionId id, LoadDirection direction, MovePriority priority) {
-  if (priority != MovePriority::kUnlimited) {
-    budget_.charge((direction == kTransmit ? 1 : kBackfillCost) *
-                   std::min(get_load(id) / static_cast<double>(partitions_.size()), kMaxMoveCost));
-  }
+  // A heavy partition must not exhaust the budget, because the light ones beside it may have to move next.
+  budget_.charge(priority, (direction == kTransmit ? 1 : kBackfillCost) * std::min(get_load(id), kMaxLightLoad) /
+                               static_cast<double>(partitions_.size()));
 }
 
 void MovePlanner::swap_holders(PartitionId id) {

@@ -13,19 +13,23 @@ namespace eagerpipe {
 
 void start_backup_move(const RoleView& view, PartitionInfo& partition, ShardId target);
 
+/// Above this fraction of its time, a shard takes load only from a busier or congested one.
+inline constexpr double kBusyCpuUtilization = 0.5;
+
 /// A congested shard's moves are urgent. Those to a new shard and off a slow one end by themselves, and are unlimited.
 enum class MovePriority : uint8_t { kPlanned, kUrgent, kUnlimited };
 
-/// The fraction of a role's load that may still move for load. Its lower half is reserved for urgent moves.
+/// The fractions of a role's load that may still move. Planned moves have their own, so they never delay urgent ones.
 class MoveBudget {
  public:
   /// Call it once per `kLoadControl.move_interval`.
   void refill();
   bool permits(MovePriority priority) const;
-  void charge(double fraction) { fraction_ -= fraction; }
+  void charge(MovePriority priority, double fraction);
 
  private:
-  double fraction_ = 1;
+  double planned_fraction_ = 1;
+  double urgent_fraction_ = 1;
 };
 
 /// Starts the moves of one round. Each shard has a budget for them, which the backfills in progress use too. A move for
@@ -45,20 +49,24 @@ class MovePlanner {
   bool has_moved() const { return has_moved_; }
   /// Whether `shard` takes part in a move of this round, or in a backfill.
   bool is_moving(ShardId shard) { return shards_[shard].is_moving; }
-  /// The level at which the shards can meet, apart from those that are avoided or that one partition keeps above it.
+  /// The level at which the shards can meet, apart from those that are avoided or have an oversized partition.
   double compute_common_level(LoadDirection direction);
 
   /// Such a partition has a heavy stream. Bytes cost less CPU time in its large chunks than in those of light streams,
   /// so a shard that traded one kind for the other would only look balanced.
   bool is_heavy(PartitionId id) const;
-  bool is_dominant(PartitionId id) const {
-    return eagerpipe::is_dominant(get_load(id), layout_.get_full_load(kTransmit));
-  }
+  bool is_dominant(PartitionId id) const { return layout_.is_dominant(get_load(id)); }
+  /// Whether it keeps its holders near or above their share, whatever else moves.
+  bool is_oversized(PartitionId id) const;
   /// Whether it has two complete and healthy holders and no move in progress, and is not frozen.
   bool is_stable(PartitionId id) const;
 
   /// Keeps moves for load from taking the partition off shards that are neither congested nor slow.
   void pin_partition(PartitionId id) { is_pinned_[id] = true; }
+  /// Accepts that the partition keeps its holders above the common level.
+  void tolerate_partition(PartitionId id);
+  /// Whether such a partition is most of the shard's heavy load.
+  bool has_only_tolerated_load(ShardId shard, LoadDirection direction);
   /// Keeps all later moves of this round from changing the partition.
   void freeze_partition(PartitionId id) { is_frozen_[id] = true; }
   /// Gives a stable partition a holder on a node that is not among `replaced_nodes`, and appends the one that leaves.
@@ -75,8 +83,9 @@ class MovePlanner {
     Goal goal;
     /// The load of its heavy partitions.
     std::array<double, 2> heavy_loads{};
-    /// The load of its heaviest partition, before this round.
-    std::array<double, 2> max_loads{};
+    /// Whether a partition is oversized, and the load of one that is tolerated.
+    std::array<bool, 2> has_oversized_partition{};
+    std::array<double, 2> tolerated_loads{};
     /// The load that has been swapped in this round, and the load that is being copied.
     std::array<double, 2> moved_loads{};
     bool is_moving = false;
@@ -84,6 +93,10 @@ class MovePlanner {
   };
 
   double get_load(PartitionId id) const { return view_.load->get_expected(id); }
+  /// The part of a shard's level that its heavy partitions cause.
+  double get_heavy_level(ShardId shard, LoadDirection direction) {
+    return shards_[shard].heavy_loads[direction] / layout_.get_full_load(direction);
+  }
   bool has_budget(ShardId shard, LoadDirection direction, bool is_urgent);
   bool may_become_backup(PartitionId id, ShardId target) const;
   /// Returns the priority of moving the partition's load in `direction`, or nothing if that should not happen.

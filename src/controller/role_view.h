@@ -45,6 +45,8 @@ struct RoleLoad {
   double get_expected(size_t partition) const { return expected.empty() ? 1 : expected[partition]; }
 
   std::vector<double> expected;
+  /// Much of the role's traffic has just ended or stalled, and the rest is no sample of it.
+  bool is_falling = false;
 };
 
 inline const RoleLoad kUniformLoad;
@@ -84,11 +86,18 @@ struct RoleView {
   /// Whether moves for load start and end now. In a large cluster they share those versions too.
   bool is_planning_round = true;
 
-  bool has_reported_overload(Overload overload) const {
-    return std::ranges::any_of(observations, [overload](const NodeObservation& observation) {
-      return std::ranges::count(observation.reports, overload, &LogReport::overload) > 0;
+  /// The fraction of the reporting shards that limit their input for that cause.
+  double compute_limiting_fraction(Overload overload) const {
+    double shard_count = 0;
+    double limiting_count = 0;
+    visit_reports([&](ShardId /*shard*/, const LogReport& report) {
+      ++shard_count;
+      limiting_count += report.overload == overload ? 1 : 0;
     });
+    return limiting_count / std::max(shard_count, 1.0);
   }
+
+  bool has_reported_overload(Overload overload) const { return compute_limiting_fraction(overload) > 0; }
 
   /// Whether the role itself is short of capacity, by its delays or by admission.
   bool lacks_capacity() const { return is_overloaded || has_reported_overload(Overload::kIngress); }

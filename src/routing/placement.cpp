@@ -342,7 +342,12 @@ bool should_eject(PeerLoads peers, const PeerLoad& peer, Duration tolerated_dela
 OverloadNotice compute_excess(PeerLoads peers, const PeerLoad& peer) {
   const double total_demand = compute_sum(peers, get_demand);
   const double demand = peer.report.demand;
-  const double share = peer.weight * total_demand;
+  const double capacity = peer.report.run_queue.capacity;
+  // Capacities fluctuate on shared machines, and matter only for a shard that is short of its own.
+  const bool has_spare_capacity = !is_overloaded(peer) && peer.weight > 0 && peer.report.port_capacity == 0 &&
+                                  demand < kLoadControl.planning_utilization * capacity;
+  const double used_count = compute_sum(peers, [](const PeerLoad& other) { return other.weight > 0 ? 1 : 0; });
+  const double share = std::max(peer.weight, has_spare_capacity ? 1 / used_count : 0) * total_demand;
   const bool has_queueing = is_overloaded(peer) || peer.report.port_capacity > 0 || peer.report.run_queue.capacity > 0;
   // In a large stage, the others stay within the tolerance even if one shard is nearly idle.
   const bool has_underused_peer = std::ranges::any_of(peers, [&](const PeerLoad* other) {

@@ -1,6 +1,7 @@
 #include "worker/move_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace eagerpipe {
@@ -13,9 +14,9 @@ constexpr double kMinUrgentCost = 1.0 / 1000;
 /// The times in which the two budgets refill.
 constexpr Duration kPlannedRefillTime = 30s;
 constexpr Duration kUrgentRefillTime = 8s;
-/// Planned moves start once the accumulated excess equals the shard's demand for this long, and urgent ones when the
-/// reports and notices show the previous moves.
-constexpr Duration kPlannedMoveCost = 120ms;
+/// Planned moves start once the square of the excess fraction has added up to this time: after 8 s for a tenth of the
+/// demand, and after 1 s for 30%. Urgent ones start when the reports and notices show the previous moves.
+constexpr Duration kPlannedMoveCost = 80ms;
 constexpr Duration kUrgentMoveDelay = 2 * kLoadControl.interval;
 /// The rest of an excess is within the error of the rates, and only the lightest streams would fit it.
 constexpr double kMinExcess = 0.01;
@@ -58,7 +59,7 @@ bool StreamMovePlanner::end_interval(const OverloadNotice& notice) {
   urgent_budget_ = std::min(1.0, urgent_budget_ + interval_s / to_seconds(kUrgentRefillTime));
   notice_ = notice;
   excess_time_ = notice.excess_fraction > 0 ? excess_time_ + kLoadControl.interval : 0s;
-  excess_s_ = notice.excess_fraction > 0 ? excess_s_ + notice.excess_fraction * interval_s : 0;
+  excess_s_ = notice.excess_fraction > 0 ? excess_s_ + std::pow(notice.excess_fraction, 2) * interval_s : 0;
   const bool is_due = notice.is_urgent
                           ? excess_time_ > kUrgentMoveDelay && (urgent_budget_ > 0 || must_empty_shard())
                           : excess_time_ > kLoadControl.move_delay && excess_s_ >= to_seconds(kPlannedMoveCost) &&

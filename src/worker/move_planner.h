@@ -27,7 +27,7 @@ class StreamMovePlanner {
   bool must_empty_shard() const { return notice_.excess_fraction >= 1 && notice_.is_urgent; }
 
   OverloadNotice notice_;
-  /// The length of the present excess, and its integral over time.
+  /// The length of the present excess, and the integral of its square over time.
   Duration excess_time_{};
   double excess_s_ = 0;
   /// The fractions of the shard's demand that may move without urgency, and with it. Each move loads its target, so

@@ -166,6 +166,17 @@ TEST_F(HolderHealthTest, NodeThatWasSilentIsAvoidedOnlyWhileItsRoleCanDoWithoutI
   EXPECT_THAT(list_avoided_nodes_after(200ms), IsEmpty());
 }
 
+TEST_F(HolderHealthTest, NodeThatWasSlowReturnsWhenMostOthersLimitTheirInput) {
+  start_role(6);
+  reports[0][0].write_delay = 100ms;
+  run_for(7s);
+  reports[0][0].write_delay = 0s;
+  reports[1][0].overload = Overload::kIngress;
+  ASSERT_THAT(list_avoided_nodes_after(5s), ElementsAre(0));
+  reports[2][0].overload = reports[3][0].overload = Overload::kIngress;
+  EXPECT_THAT(list_avoided_nodes_after(0s), IsEmpty());
+}
+
 TEST_F(HolderHealthTest, SlowNodeIsAvoidedInPlaceOfOneThatWasSilent) {
   start_role(3);
   pause_node(0);

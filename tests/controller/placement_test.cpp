@@ -399,6 +399,29 @@ TEST_F(ByteBalanceTest, SeparatesElephantsThatEachFillAShardAndThenRests) {
   EXPECT_LT(run_for(20s), 20U * 5);
 }
 
+TEST_F(ByteBalanceTest, MakesRoomForAHandedOverElephantOnlyIfItsPrimaryIsCongested) {
+  start(140, kPartitionCount);
+  add_streams(40, 18000, 1e-3, 1);
+  add_streams(29960, 42000, 1, 4);
+  run_for(60s);
+  PartitionInfo& partition = partitions[streams_[0].partition];
+  std::swap(partition.holders[0], partition.holders[1]);
+  const ShardId primary = partition.get_primary();
+  const double primary_count = count_primaries()[primary.node];
+  run_for(20s);
+  EXPECT_GT(count_primaries()[primary.node], primary_count / 2);
+  congested_shards = {primary};
+  run_for(3s);
+  EXPECT_LT(count_primaries()[primary.node], primary_count / 2);
+}
+
+TEST_F(ByteBalanceTest, MovesNothingWhenTheLoadEnds) {
+  start_skew(1, 60);
+  run_for(30s);
+  streams_.erase(streams_.begin(), streams_.end() - 3);
+  EXPECT_EQ(run_for(8s), 0U);
+}
+
 TEST_F(ByteBalanceTest, DoesNotMoveAStreamThatOverloadsAnyNode) {
   start(3, kPartitionCount);
   add_streams(1, 8000, 1e-3, 1);
