@@ -153,3 +153,17 @@ their mean. The choice of a port still uses the mean.
 The machines ran `scale/rated_20` for 12 s with `static_hash` and a quarter of the small streams' bytes. Their host withheld up to 2.4 of 4
 cores, and that varied more than the versions did. In two earlier pairs, 20 ms gave 0.4 and 3.4 s against 3.3 and 5.8. So only the
 simulation shows the gain of the chosen version clearly.
+
+That was too little. On 200 machines, the sockets of lagging elephants were all limited by the application: round trips were 10 to 55 ms, and a path had 100 to 400 kB
+in flight. Runs vary too much to compare, so the variants then alternated every 3 s within one run of 100 s, on 55 machines that lost a median of 0.4 and up to 2.1 cores.
+
+| Window | The elephant of a tap that lost 2 cores, Mb/s | Small chunks' p99, ms: whole; tap to primary; replication | Mesh at 50% and 90%: small chunks' p99 |
+| --- | --- | --- | --- |
+| 4 ms of the peak rate | 122 | 911; 175; 430 | 11.1; 32.8 |
+| At least 1 MB, as the limit | 339 | 383; 84; 182 | |
+| The peak kept ten times as long, and up to 20 times the mean | 203 | 364; 147; 154 | 11.5; 39.8 |
+| Plus twice the jitter | 303 | 408; 124; 188 | 13.3; 35.5 |
+| Plus four times the jitter | 268 | 384; 130; 174 | 15.4; 57.9 |
+
+Jitter is the mean difference between a sample and the delay that its queue predicts, so a path's own queue adds none. **Chosen:** three times the jitter, without the samples over 50 ms.
+It costs the mesh 14.0 and 40.2 ms, and takes a simulated port of 500 Mb/s with 20 ms of jitter from 155 to over 450 Mb/s. A stream window that shrinks at 300 ms of queue instead of 20 gained nothing.

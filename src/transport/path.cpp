@@ -7,6 +7,10 @@ namespace {
 
 /// The queue that a path should hold beyond its round trip.
 constexpr double kTargetQueueSeconds = 4e-3;
+/// The window also covers this multiple of the jitter. On a machine that is short of CPU time every frame is late, so a
+/// window that took this delay for its own queue would shrink to the minimum.
+constexpr double kJitterFactor = 3;
+constexpr double kJitterGain = 1.0 / 8;
 /// Bounds the bytes that wait for a delayed acknowledgment, so that their buffers are soon reused.
 constexpr size_t kMaxUnrequestedBytes = 1U << 20;
 /// The queue of a slow path, and the most by which one acknowledgment widens its window.
@@ -67,6 +71,12 @@ void PathEstimator::record_delivery(TimePoint now, size_t queued_bytes, Duration
   // With less in flight, a round trip says more about scheduling than about the rate.
   if (queued_bytes >= min_frame_bytes_ / 4 * 3) {
     const double seconds = to_seconds(std::clamp(delay, kMinSampleDuration, kMaxSampleDuration));
+    const double expected_seconds =
+        std::min(static_cast<double>(queued_bytes) / get_rate(), to_seconds(kMaxSampleDuration));
+    // A longer delay is a queue or an outage, after which a larger window would only be sent again.
+    if (delay <= kMaxSampleDuration) {
+      jitter_seconds_ += kJitterGain * (std::abs(seconds - expected_seconds) - jitter_seconds_);
+    }
     sampled_bytes_ = sampled_bytes_ * kSampleRetention + static_cast<double>(queued_bytes);
     sampled_seconds_ = sampled_seconds_ * kSampleRetention + seconds;
     peak_rate_ =
@@ -110,7 +120,8 @@ size_t PathEstimator::get_window_bytes() const {
   const size_t min_bytes =
       min_frame_bytes_ * (min_frame_bytes_ == kMinFrameBytes ? 1 : static_cast<size_t>(3 * min_window_factor_));
   const double rate = std::max(get_rate() * window_factor_, peak_rate_);
-  const double queue_bytes = is_rate_overstated_ ? 0 : rate * kTargetQueueSeconds;
+  const double queue_bytes =
+      is_rate_overstated_ ? 0 : rate * kTargetQueueSeconds + kJitterFactor * get_rate() * jitter_seconds_;
   return std::min(std::max(static_cast<size_t>(queue_bytes) + 2 * burst_bytes_, min_bytes), max_window_bytes_);
 }
 

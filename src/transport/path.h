@@ -72,6 +72,8 @@ class PathEstimator {
   double sampled_seconds_ = 1e-3;
   /// A decaying maximum of the samples. Jitter lowers their mean, and only a standing queue lowers this too.
   double peak_rate_ = 0;
+  /// The mean difference between a sample and the delay that its queue and the rate predict.
+  double jitter_seconds_ = 0;
   /// The last sample was longer than a sample may be, so the rate is overstated, and probing raises it further.
   bool is_rate_overstated_ = false;
   double window_factor_ = 1;

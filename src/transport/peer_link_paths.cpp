@@ -127,7 +127,9 @@ void PeerLink::replace_silent_connection() {
   });
   close_path(replaced_path);
   open_path(replaced_path);
+  // The new connection will bring old acknowledgments, which must not make a dropped one look healthy.
   for (Path& path : paths_) {
+    path.state = path.is_healthy() ? Path::State::kStalled : path.state;
     ping(path);
   }
 }

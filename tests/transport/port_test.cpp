@@ -114,6 +114,15 @@ TEST(JitterTest, JitterAboveTheTargetQueueDoesNotCloseTheWindow) {
   EXPECT_GT(measure_mbit_s(simulation, 3s, [&] { return receiver.received_bytes; }), 0.9 * 500);
 }
 
+TEST(JitterTest, WindowCoversJitterOfManyTimesTheTargetQueue) {
+  Simulation simulation(2, {.socket_buffer_bytes = 4U << 20, .jitter = 20ms});
+  TestNode sender(simulation, "sender", {.port_count = 1, .port = {.rate_mbit_s = 500}});
+  TestNode receiver(simulation, "receiver", {.port_count = 1, .port = {.rate_mbit_s = 500}});
+  sender.connect(receiver).open(1, kEndless);
+  simulation.run_for(2s);
+  EXPECT_GT(measure_mbit_s(simulation, 3s, [&] { return receiver.received_bytes; }), 0.9 * 500);
+}
+
 TEST_F(PortTest, LightLinksSpreadOverThePorts) {
   for (int i = 0; i < 7; ++i) {
     sender.connect(receiver);
