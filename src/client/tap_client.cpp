@@ -722,6 +722,12 @@ void TapStream::send_piece(const std::optional<ChunkHeader>& header, const Slice
     return;
   }
   if (header) {
+    const uint64_t end_offset = header->chunk.offset + header->chunk.byte_count;
+    // An ingress without grants does not know this message either.
+    if (const uint64_t ready_offset = handler_.get_ready_offset();
+        ready_offset > end_offset && grant_end_offset_ != kUnlimitedGrant) {
+      channel_->send(TapBacklog{ready_offset - end_offset});
+    }
     channel_->send(*header);
   }
   if (!piece.empty()) {

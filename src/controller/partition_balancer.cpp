@@ -135,7 +135,8 @@ void PartitionBalancer::review_lags(const RoleView& view, const std::vector<Part
       }
       planner.pin_partition(load.partition);
       History& history = histories_[load.partition];
-      if (load.lag == PartitionLag::kLongTransfer || is_lag_explained || !planner.is_dominant(load.partition)) {
+      if (load.lag == PartitionLag::kLongTransfer || load.lag == PartitionLag::kCatchUp || is_lag_explained ||
+          !planner.is_dominant(load.partition)) {
         continue;
       }
       if (std::exchange(history.pin_end_time, now_ + kPinTime) < now_) {

@@ -414,6 +414,15 @@ bool Ingress::has_bulk_transfer(PartitionId partition) const {
   });
 }
 
+bool Ingress::prepare_move(PartitionId partition) {
+  bool is_prepared = true;
+  for (IngressStream* stream : streams_by_partition_[partition]) {
+    IngressRoute* const route = stream->get_routes().get_route();
+    is_prepared &= route == nullptr || route->shorten_replay();
+  }
+  return is_prepared;
+}
+
 void Ingress::on_partition_lost(PartitionId partition) {
   is_primary_[partition] = false;
   quarantine_read_ = {};

@@ -152,6 +152,7 @@ class Ingress final : public Role, LogHandler {
   void on_partition_lost(PartitionId partition) override;
   bool has_backlog(PartitionId partition) const override { return backlogged_partitions_.contains(partition); }
   bool has_bulk_transfer(PartitionId partition) const override;
+  bool prepare_move(PartitionId partition) override;
   void on_primary_changed() override { retry_task_.schedule(); }
   void prefetch_for_commit(PartitionId partition, uint64_t key, size_t depth) const override;
   void on_committed(PartitionId partition, const EntryView& entry) override;

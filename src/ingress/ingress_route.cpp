@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kMaxComparisonUsePercent = 110;
 /// Less input is quick to replay.
 constexpr uint64_t kLargeInputBytes = 1U << 20;
+/// A fast stream has the input of about this time beyond a checkpoint that has just been stored.
+constexpr Duration kShortReplayTime = 200ms;
 /// A checkpoint that is this many times smaller than its input takes hardly any bandwidth, so it does not wait for the
 /// replay budget. It shortens the replay and the backfill of a partition move.
 constexpr uint64_t kNegligibleStateRatio = 100;
@@ -118,6 +120,18 @@ bool IngressRoute::begin_section() {
     send_data(bytes);
   }
   return true;
+}
+
+bool IngressRoute::shorten_replay() {
+  const uint64_t checkpoint_bytes = stream_.get_log().get_checkpoint().byte_count;
+  const auto recent_bytes = static_cast<uint64_t>(stream_.get_byte_rate() * to_seconds(kShortReplayTime));
+  if (stream_.get_replay_bytes() - checkpoint_bytes <= std::max({kLargeInputBytes, checkpoint_bytes, recent_bytes})) {
+    return true;
+  }
+  if (!barrier_) {
+    stream_.get_ingress().add_to_barrier_batch(*this);
+  }
+  return false;
 }
 
 void IngressRoute::send_batched_barrier() {

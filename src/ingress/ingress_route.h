@@ -45,6 +45,8 @@ class IngressRoute final : public WaitListHook<>,
   void attach(std::unique_ptr<ChannelReceiver> feedback);
   /// Sends what is available and has credit.
   void send_sections();
+  /// Returns whether a new route would replay little input, and otherwise asks for a checkpoint.
+  bool shorten_replay();
   /// Follows Ingress::add_to_barrier_batch.
   void send_batched_barrier();
   void send_accept_mark();

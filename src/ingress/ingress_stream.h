@@ -168,6 +168,8 @@ class IngressStream {
   StreamRate& get_rate() { return rate_; }
   ResultWindow& get_result_window() { return result_window_; }
   double get_byte_rate() const { return rate_.get_recent_rate(get_context().loop.get_time()); }
+  /// The size of the checkpoint and of the later chunks that have a result.
+  uint64_t get_replay_bytes() const;
   /// The bytes per second for which stages plan, or 0 if they are not known yet.
   double get_demand() const { return demand_.get_rate(get_context().loop.get_time()); }
   /// `byte_rate`, or more if `byte_count` bytes before the next result would otherwise stall the stream (P3).
@@ -181,8 +183,6 @@ class IngressStream {
 
  private:
   bool has_caught_up() const;
-  /// The size of the checkpoint and of the later chunks that have a result.
-  uint64_t get_replay_bytes() const;
   /// Closes the stream once it has had no tap for ingress.abandon_timeout_s.
   void check_abandonment();
   /// Logs the start and the end of a silence.

@@ -106,6 +106,10 @@ TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
   if (item.type == GrantRequest::kType && grant_) {
     return request_grant(decode<GrantRequest>(item.bytes.get_bytes()));
   }
+  if (item.type == TapBacklog::kType && is_opened_) {
+    transfer_meter_.record_backlog(decode<TapBacklog>(item.bytes.get_bytes()).byte_count);
+    return Outcome::kHandled;
+  }
   if (item.type == InputMapping::kType && is_opened_) {
     next_mapping_ = decode<InputMapping>(item.bytes.get_bytes());
     return Outcome::kHandled;
@@ -514,7 +518,7 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   tenant_->received_bytes += chunk.byte_count;
   ingress_.get_counters().received_bytes += payload.size();
   if (payload.size() < chunk.byte_count) {
-    transfer_meter_.begin_chunk(wait_start_time_.value_or(ingress_.get_context().loop.get_time()));
+    transfer_meter_.begin_chunk(wait_start_time_.value_or(ingress_.get_context().loop.get_time()), chunk.byte_count);
     measure_transfer(false);
   }
   ingress_.charge_log_write(*this, payload.size());
@@ -603,7 +607,7 @@ void TapSession::measure_transfer(bool is_chunk_complete) {
   // A refused stream has a backlog at its tap wherever its partition is, so a move would only add its pause.
   const PartitionLag lag = transfer_meter_.end_chunk(now);
   if (lag != PartitionLag::kNone && !is_stored_input_ && busy_time_ < now - kLoadControl.max_refusal_time) {
-    ingress_.get_log().report_lag(stream_->get_log().get_partition(), lag, stream_->get_byte_rate());
+    ingress_.get_log().report_lag(stream_->get_log().get_partition(), lag, transfer_meter_.get_byte_rate());
   }
 }
 

@@ -98,6 +98,20 @@ struct SmallChunk : ChunkHeader {
   static constexpr size_t kHeaderBytes = 42;
 };
 
+/// May precede the header of a chunk. It shows whether a stream that sends without a pause is catching up, or needs
+/// other holders.
+struct TapBacklog {
+  static constexpr uint8_t kType = 13;
+
+  /// The bytes that the tap has ready to send after the chunk.
+  uint64_t byte_count = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(byte_count);
+  }
+};
+
 /// Takes the place of the header of a chunk that has no grant. The reply is Grant or Busy, and after Busy a Grant may
 /// follow without another request.
 struct GrantRequest {

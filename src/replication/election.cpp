@@ -18,6 +18,8 @@ constexpr uint32_t kReconnectTicks = 2;
 /// If the controller has not named an election's winner after this many ticks, it is probably unavailable. The map's
 /// first holder then takes the partition back, which restores the balance, and serves those who only read the map.
 constexpr uint32_t kReclaimTicks = 50;
+/// The controller must still have the time to adopt the handover before that.
+constexpr Duration kMaxBackupWait = 1500ms;
 
 }  // namespace
 
@@ -357,6 +359,11 @@ void Election::add_to_report(LogReport& report) const {
     const Partition& state = partitions_[partition];
     if (state.has_primary && state.promised_shard == context_.id) {
       const ShardId backup = primary_.find_complete_backup(partition);
+      // The controller's new epoch would undo a pending handover, or give the payloads to the slow predecessor again.
+      if (primary_.is_handing_over(partition) || (!backup.is_valid() && state.has_won_handover &&
+                                                  context_.loop.get_time() < state.win_time + kMaxBackupWait)) {
+        continue;
+      }
       if (!is_first_holder(partition) || (backup.is_valid() && backup != get_assignment(partition).holders[1].shard)) {
         report.leadership_changes.push_back(
             {partition, state.promised_term, backup, state.has_won_handover || is_first_holder(partition)});

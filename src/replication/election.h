@@ -78,6 +78,7 @@ class Election final : public VoteHandler, public PromiseHandler {
     bool is_step_down_queued = false;
     /// This shard has won `promised_term` at the request of its predecessor.
     bool has_won_handover = false;
+    TimePoint win_time;
     /// The ticks since this shard last heard the primary or the candidate that it has promised.
     uint32_t silent_tick_count = 0;
     /// The ticks since it last heard a primary, or its own copy last changed as a candidate.

@@ -306,6 +306,7 @@ void Election::win_election(PartitionId partition) {
   if (state.epoch == get_assignment(partition).epoch) {
     spdlog::debug("partition {} is led in term {}", partition, state.promised_term);
     state.has_won_handover = request.has_value();
+    state.win_time = context_.loop.get_time();
     (state.has_won_handover ? handover_count_ : takeover_count_) += is_first_holder(partition) ? 0 : 1;
     state.has_primary = true;
     state.silent_tick_count = state.leaderless_tick_count = 0;

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/identifiers.h"
+#include "replication/holder_trials.h"
 #include "storage/index_gap.h"
 
 namespace eagerpipe::replication {
@@ -29,12 +30,11 @@ struct Handover {
   uint32_t term = 0;
   /// The holder that should get the new primary's payloads.
   ShardId backup;
-  /// The payload rate that the sender has carried. A stream that lags above it is catching up.
-  double byte_rate = 0;
+  HolderTrials trials;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, term, backup, byte_rate);
+    archive(partition, term, backup, trials);
   }
 };
 

@@ -78,7 +78,7 @@ void Follower::handle_disk_progress() {
 }
 
 void Follower::run_tick(Duration shard_delay) {
-  shard_delay_ = shard_delay - shard_delay % (kMinRemediedDelay / kMinDelayRatio);
+  shard_delay_ = shard_delay - shard_delay % kDelayResolution;
   update_highest_claim();
   report_space();
   for (const PartitionId partition : followed_partitions_) {

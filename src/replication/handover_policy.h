@@ -8,8 +8,11 @@
 
 namespace eagerpipe::replication {
 
-/// Batching and the random arrival of large entries cause shorter delays on healthy machines.
-inline constexpr Duration kMinRemediedDelay = 30ms;
+/// Batching and the random arrival of large entries cause shorter delays on healthy machines. A chunk meets this delay
+/// several times on its way through a slow one.
+inline constexpr Duration kMinRemediedDelay = 12ms;
+/// Of the delay that a shard tells its primaries. Each change costs them a message.
+inline constexpr Duration kDelayResolution = 2ms;
 /// An alternative must be this many times faster, so that the load which it gets does not make it the slower one.
 inline constexpr int kMinDelayRatio = 3;
 /// A round moves at most this fraction of a slow shard's or link's bytes, and at least one partition. The next round
@@ -32,6 +35,8 @@ inline Duration get_remedy_cost(uint64_t live_bytes) {
 /// not look fast at once.
 class FadingDelay {
  public:
+  static constexpr Duration kFadingTime = 20s;
+
   /// Call it once per tick.
   void update(std::optional<Duration> sample) {
     is_current_ = sample.has_value();
@@ -46,8 +51,6 @@ class FadingDelay {
   std::optional<Duration> get_current() const { return is_current_ ? delay_ : std::nullopt; }
 
  private:
-  static constexpr Duration kFadingTime = 20s;
-
   std::optional<Duration> delay_;
   bool is_current_ = false;
 };
@@ -59,10 +62,16 @@ class Slowness {
   /// Call it once per tick. `delay` is null without traffic, which says little.
   void update(std::optional<Duration> delay, Duration alternative_delay) {
     is_slow_ = delay && is_clearly_slower(*delay, alternative_delay);
+    if (delay) {
+      mean_delay_ += (std::min(*delay, kMinWeightDelay) - mean_delay_) / 5;
+    }
     if (is_slow_) {
-      duration_ += kTickInterval * (std::min(*delay, kFullWeightDelay) / 1ms) / (kFullWeightDelay / 1ms);
-    } else {
-      duration_ -= duration_ / (delay ? 5 : 20);
+      duration_ +=
+          kTickInterval * (std::clamp(*delay, kMinWeightDelay, kFullWeightDelay) / 1ms) / (kFullWeightDelay / 1ms);
+    } else if (!delay) {
+      duration_ -= duration_ / 20;
+    } else if (!is_clearly_slower(mean_delay_, alternative_delay)) {
+      duration_ -= duration_ / 5;
     }
   }
 
@@ -72,7 +81,11 @@ class Slowness {
  private:
   /// About what a handover adds to the chunks that it meets.
   static constexpr Duration kFullWeightDelay = 200ms;
+  /// A shorter delay counts as this one, so that it is remedied within seconds too.
+  static constexpr Duration kMinWeightDelay = 40ms;
 
+  /// The delay of a machine that is short of CPU time varies so much that its fast ticks say nothing.
+  Duration mean_delay_{};
   Duration duration_{};
   bool is_slow_ = false;
 };

@@ -13,6 +13,8 @@ enum class PartitionLag : uint8_t {
   kReplication,
   /// Neither is known to, but a chunk has been arriving for long. A new primary would need all of it again.
   kLongTransfer,
+  /// Neither is too slow: the stream is draining a backlog.
+  kCatchUp,
 };
 
 }  // namespace eagerpipe

@@ -28,9 +28,8 @@ void Primary::start_term(PartitionId partition, uint32_t term, ShardId silent_sh
   EAGERPIPE_CHECK(copy.header.gap.is_empty() && !find_needed_absent_entry(copy) && term > get_term(partition));
   suspend_term(partition);
   Partition& state = partitions_[partition];
-  if (led_partitions_.insert(partition).second && term != assignment.epoch) {
-    inheritance_time_ = context_.loop.get_time();
-    takeover_time_ = handover ? takeover_time_ : inheritance_time_;
+  if (led_partitions_.insert(partition).second && term != assignment.epoch && !handover) {
+    takeover_time_ = context_.loop.get_time();
   }
   state.term = term;
   state.is_suspended = state.is_acquisition_queued = false;
@@ -58,7 +57,7 @@ void Primary::start_term(PartitionId partition, uint32_t term, ShardId silent_sh
     }
   }
   if (handover && state.replicas.size() == 2) {
-    state.usual_byte_rate = handover->byte_rate;
+    state.trials = handover->trials;
     if (state.replicas[1].link->get_shard() == handover->backup) {
       std::swap(state.replicas[0], state.replicas[1]);
     }
@@ -79,6 +78,7 @@ void Primary::stop_leading(PartitionId partition) {
   }
   suspend_term(partition);
   led_partitions_.erase(partition);
+  pending_handovers_.erase(partition);
   if (const Partition previous = std::exchange(partitions_[partition], {}); previous.is_acquired) {
     handler_->on_partition_lost(partition);
   } else if (previous.is_loading) {
@@ -131,6 +131,7 @@ void Primary::run_tick(Duration write_delay) {
   }
   measure_followers();
   review_delays(write_delay);
+  continue_handovers();
   decay_hedge_budget();
   resume_task_.schedule();
 }

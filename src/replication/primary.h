@@ -60,6 +60,7 @@ class Primary final : private FollowerLinkHandler {
   bool is_acquired(PartitionId partition) const { return partitions_[partition].is_acquired; }
   bool is_leading(PartitionId partition) const { return get_term(partition) != 0; }
   uint32_t get_term(PartitionId partition) const { return partitions_[partition].term; }
+  bool is_handing_over(PartitionId partition) const { return pending_handovers_.contains(partition); }
   /// Whether the process on `link` is a follower in the present term.
   bool is_follower(PartitionId partition, const FollowerLink& link) const;
   /// How often a standby has begun to substitute for a backup.
@@ -130,18 +131,21 @@ class Primary final : private FollowerLinkHandler {
     absl::InlinedVector<Replica, 2> replicas;
     RateMeter<PartitionLoad::kTimeConstant / 1ms> byte_rate;
     TimePoint acquisition_time;
-    bool has_exchanged_followers = false;
-    /// The mean of `byte_rate` while no stream lags, or the predecessor's rate; 0 if neither is known.
+    /// The payload bytes of this round so far, the rate of the previous round, and the mean of several seconds.
+    uint64_t round_bytes = 0;
+    double recent_byte_rate = 0;
     double usual_byte_rate = 0;
-    /// The rounds in which it has been led without a lag, and with one.
-    uint32_t steady_round_count = 0;
-    uint32_t lagging_round_count = 0;
+    HolderTrials trials;
     /// Of the latest request for a proof of leadership, and of the latest one that is answered.
     TimePoint proof_request_time;
     TimePoint proof_time;
     std::optional<TimePoint> substitution_time;
 
     auto get_awaited_replicas() const { return replicas | std::views::filter(&Replica::is_awaited); }
+    void count_payload(size_t byte_count, TimePoint now) {
+      byte_rate.add(static_cast<double>(byte_count), now);
+      round_bytes += byte_count;
+    }
     /// `byte_rate` without the bias from its start at zero.
     double estimate_byte_rate(TimePoint now) const;
     bool may_move() const { return is_acquired && !is_suspended && has_backup_and_standby(); }
@@ -156,6 +160,11 @@ class Primary final : private FollowerLinkHandler {
     PartitionId partition = 0;
     uint32_t term = 0;
     EntryIndex index = 0;
+  };
+
+  struct PendingHandover {
+    bool keeps_payloads = false;
+    TimePoint time;
   };
 
   struct WatchedEntry {
@@ -198,18 +207,21 @@ class Primary final : private FollowerLinkHandler {
   void review_watched_entries();
   void hedge_entries(PartitionId partition, EntryIndex late_index);
   void decay_hedge_budget();
-  /// Whether the backlog of a partition that this shard has taken at `time` may explain its queues.
-  bool is_catching_up(std::optional<TimePoint> time) const;
+  /// Whether the backlog of a failure may explain this shard's queues.
+  bool is_catching_up() const;
   void review_delays(Duration write_delay);
   /// Runs one round for the partitions whose backup is on `backup_link`, or for all if that is null.
   void move_partitions(const FollowerLink* backup_link, absl::FunctionRef<bool(PartitionId)> try_move);
   bool try_leave_backup(PartitionId partition);
   bool try_leave_this_shard(PartitionId partition);
-  void measure_usual_rates();
-  /// Tries other holders for a stream that lags, because the rate between two machines depends on the pair.
+  void end_round();
+  /// Replaces the holder that limits a lagging stream by one that is, or may be, faster.
   void relieve_lag(PartitionId partition, PartitionLag lag, double stream_byte_rate);
-  /// Asks the backup to campaign. The standby becomes its backup unless `keeps_payloads`.
+  bool may_hand_over(PartitionId partition) const;
+  /// The standby becomes the successor's backup unless `keeps_payloads`.
   bool try_hand_over(PartitionId partition, bool keeps_payloads);
+  /// Asks the backups to campaign for the pending handovers that the role has prepared, or that are overdue.
+  void continue_handovers();
   /// Whether `replica` answers, and its node may get more work.
   bool is_usable(const Replica& replica) const;
   bool may_become_backup(PartitionId partition, const Replica& standby) const;
@@ -243,9 +255,9 @@ class Primary final : private FollowerLinkHandler {
   FadingDelay write_delay_;
   Duration shard_delay_{};
   Slowness slowness_;
-  /// When this shard last took a partition from another primary, and when it did so without a handover.
-  std::optional<TimePoint> inheritance_time_;
+  /// When this shard last took a partition from a failed primary.
   std::optional<TimePoint> takeover_time_;
+  std::map<PartitionId, PendingHandover> pending_handovers_;
   /// What an entry takes on this shard's typical link.
   Duration usual_commit_delay_{};
   const bool has_hedging_;

@@ -21,12 +21,17 @@ constexpr Duration kMaxDelaySample = 1s;
 /// A standby must stay below this percentage of its capacity with the partition's payloads, unless they add little.
 constexpr uint64_t kMaxNewBackupPercent = 70;
 constexpr uint64_t kNegligiblePercent = 5;
-/// The role would have reported a lag after this many rounds.
-constexpr uint32_t kLagDetectionRounds = 4;
-/// A stream that lags at this multiple of its usual rate is catching up. After kCatchUpRounds, its rate has risen
-/// instead.
-constexpr double kMinCatchUpRatio = 1.1;
-constexpr uint32_t kCatchUpRounds = 16;
+constexpr Duration kRoundInterval = kTicksPerRound * kTickInterval;
+/// The streams of a failed primary have drained their backlog by then.
+constexpr Duration kCatchUpTime = 8s;
+/// A handover waits this long for the role's checkpoints, which a backlog or a slow stage may delay.
+constexpr Duration kMaxPreparationTime = 600ms;
+/// The request is repeated until then, because a new epoch may void it.
+constexpr Duration kHandoverTimeout = 1s;
+
+Duration compute_median_delay(std::vector<Duration> delays) {
+  return delays.empty() ? 0s : compute_lower_median(std::move(delays));
+}
 
 }  // namespace
 
@@ -35,8 +40,8 @@ double Primary::Partition::estimate_byte_rate(TimePoint now) const {
   return byte_rate.get_rate(now) / -std::expm1(-age);
 }
 
-bool Primary::is_catching_up(std::optional<TimePoint> time) const {
-  return time && context_.loop.get_time() - *time < kCatchUpRounds * kTicksPerRound * kTickInterval;
+bool Primary::is_catching_up() const {
+  return takeover_time_ && context_.loop.get_time() - *takeover_time_ < kCatchUpTime;
 }
 
 void Primary::review_delays(Duration write_delay) {
@@ -44,8 +49,10 @@ void Primary::review_delays(Duration write_delay) {
   bool has_sample = write_delay_.get_current().has_value();
   std::vector<Duration> queue_delays;
   std::vector<Duration> base_delays;
+  std::vector<Duration> follower_delays;
   for (const auto& [id, link] : links_.get_links()) {
     base_delays.push_back(link->get_base_delay());
+    follower_delays.push_back(link->get_shard_delay());
     if (const std::optional<Duration> delay = link->get_delay().get()) {
       queue_delays.push_back(*delay - std::min(*delay, link->get_base_delay()));
       has_sample |= link->get_delay().get_current().has_value();
@@ -54,9 +61,12 @@ void Primary::review_delays(Duration write_delay) {
   // A queue on most links is this shard's. With a single link in use, a change of the backup shows which end is slow.
   const Duration queue_delay = queue_delays.size() > 1 ? compute_lower_median(std::move(queue_delays)) : 0s;
   const Duration delay = std::max(queue_delay, write_delay_.get().value_or(0s));
-  shard_delay_ += (std::min(delay, kMaxDelaySample) - shard_delay_) / (kShardDelayAveragingTime / kTickInterval);
-  slowness_.update(has_sample ? std::optional(delay) : std::nullopt, 0s);
-  const Duration usual_delay = delay + (base_delays.empty() ? 0s : compute_lower_median(std::move(base_delays)));
+  // A shard that has handed everything over must not look fast at once.
+  const Duration averaging_time =
+      led_partitions_.empty() && delay < shard_delay_ ? FadingDelay::kFadingTime : kShardDelayAveragingTime;
+  shard_delay_ += (std::min(delay, kMaxDelaySample) - shard_delay_) / (averaging_time / kTickInterval);
+  slowness_.update(has_sample ? std::optional(delay) : std::nullopt, compute_median_delay(std::move(follower_delays)));
+  const Duration usual_delay = delay + compute_median_delay(std::move(base_delays));
   usual_commit_delay_ +=
       (std::min(usual_delay, kMaxDelaySample) - usual_commit_delay_) / (kShardDelayAveragingTime / kTickInterval);
   for (const auto& [id, link] : links_.get_links()) {
@@ -65,8 +75,8 @@ void Primary::review_delays(Duration write_delay) {
   if (++tick_count_ % kTicksPerRound != 0 || !moves_partitions_) {
     return;
   }
-  measure_usual_rates();
-  if (is_catching_up(inheritance_time_)) {
+  end_round();
+  if (is_catching_up()) {
     return;
   }
   if (slowness_.get_duration() >= get_remedy_cost(0)) {
@@ -133,64 +143,90 @@ bool Primary::try_leave_this_shard(PartitionId partition) {
   return is_faster(replicas[1]) && try_exchange_followers(partition);
 }
 
-void Primary::measure_usual_rates() {
+void Primary::end_round() {
   for (const PartitionId partition : led_partitions_) {
     Partition& state = partitions_[partition];
-    if (!state.is_acquired) {
-      continue;
-    }
-    const bool is_lagging = lags_.contains(partition);
-    state.lagging_round_count = is_lagging ? state.lagging_round_count + 1 : 0;
-    state.steady_round_count = is_lagging ? 0 : state.steady_round_count + 1;
-    if (state.steady_round_count > kLagDetectionRounds) {
-      const double byte_rate = state.estimate_byte_rate(context_.loop.get_time());
-      state.usual_byte_rate =
-          std::lerp(state.usual_byte_rate, byte_rate, state.usual_byte_rate == 0 ? 1 : 1.0 / kCatchUpRounds);
-    }
+    state.recent_byte_rate = static_cast<double>(std::exchange(state.round_bytes, 0)) / to_seconds(kRoundInterval);
+    const Duration age = context_.loop.get_time() - state.acquisition_time;
+    state.usual_byte_rate += (state.recent_byte_rate - state.usual_byte_rate) * to_seconds(kRoundInterval) /
+                             to_seconds(std::clamp(age / 2, kRoundInterval, kLoadControl.partition_smoothing_time));
+    state.trials.advance_time(kRoundInterval, lags_.contains(partition));
   }
 }
 
 void Primary::relieve_lag(PartitionId partition, PartitionLag lag, double stream_byte_rate) {
-  const TimePoint now = context_.loop.get_time();
-  const Partition& state = partitions_[partition];
-  const double byte_rate = state.estimate_byte_rate(now);
-  const bool is_above_usual_rate = state.usual_byte_rate > 0 && state.lagging_round_count < kCatchUpRounds &&
-                                   byte_rate > kMinCatchUpRatio * state.usual_byte_rate;
-  // A stream that shares its path with many others, or that fills the stages, would lag on any holder.
-  if (!moves_partitions_ || !state.may_move() || is_above_usual_rate || is_catching_up(takeover_time_) ||
-      state.lagging_round_count == 0 || stream_byte_rate < byte_rate / 2 || handler_->has_backlog(partition) ||
-      !move_backoffs_[partition].is_due(now)) {
+  Partition& state = partitions_[partition];
+  if ((lag != PartitionLag::kInput && lag != PartitionLag::kReplication) || !moves_partitions_ || !state.may_move() ||
+      !state.trials.is_move_due() || is_catching_up() || is_handing_over(partition)) {
     return;
   }
-  // A primary that lags with its second backup too is probably the cause itself.
-  if (lag == PartitionLag::kReplication && !state.has_exchanged_followers) {
-    if (try_exchange_followers(partition)) {
-      move_backoffs_[partition].record_move(now);
+  // A stream that shares its path with many others would lag on any holder. So would one that has just become heavy,
+  // until the controller has made room for it.
+  if (state.recent_byte_rate > 2 * std::min(stream_byte_rate, state.usual_byte_rate)) {
+    return;
+  }
+  const Replica& backup = state.replicas[0];
+  const Replica& standby = state.replicas[1];
+  const Duration backup_delay = backup.link->get_shard_delay();
+  const Duration standby_delay = standby.link->get_shard_delay();
+  const bool is_shard_slow = is_clearly_slower(shard_delay_, std::min(backup_delay, standby_delay));
+  // A stream that fills the stages would lag on any holder too.
+  if (!is_shard_slow && handler_->has_backlog(partition)) {
+    return;
+  }
+  const auto may_be_faster = [&](const Replica& replica, Duration replaced_delay) {
+    return is_usable(replica) && state.trials.was_faster(replica.link->get_shard(), stream_byte_rate)
+                                     .value_or(!is_clearly_slower(replica.link->get_shard_delay(), replaced_delay));
+  };
+  const bool may_standby_lead = may_be_faster(standby, shard_delay_);
+  if (lag == PartitionLag::kReplication && !is_shard_slow && may_be_faster(standby, backup_delay)) {
+    if (const ShardId former_backup = backup.link->get_shard(); try_exchange_followers(partition)) {
+      state.trials.record_move(former_backup, stream_byte_rate);
     }
-  } else if (lag != PartitionLag::kLongTransfer &&
-             !is_clearly_slower(state.replicas[0].link->get_shard_delay(), shard_delay_)) {
-    try_hand_over(partition, false);
+  } else if (may_be_faster(backup, shard_delay_) &&
+             !(may_standby_lead && is_clearly_slower(backup_delay, standby_delay))) {
+    if (try_hand_over(partition, !is_shard_slow && !may_standby_lead)) {
+      state.trials.record_move(context_.id, stream_byte_rate);
+    }
+  } else if (may_standby_lead) {
+    // It gets the partition as soon as it has the payloads.
+    try_exchange_followers(partition);
   }
 }
 
-bool Primary::try_hand_over(PartitionId partition, bool keeps_payloads) {
+bool Primary::may_hand_over(PartitionId partition) const {
   const PartitionInfo& assignment = get_assignment(partition);
-  const ShardId successor = find_complete_backup(partition);
-  const TimePoint now = context_.loop.get_time();
   // The map must be able to follow, or this shard would reclaim the partition. A second handover waits until the map
   // shows the first, and none interrupts a repair.
-  if (!successor.is_valid() || now - context_.map.get_confirmation_time() > kMaxConfirmationAge ||
-      assignment.get_primary() != context_.id || !assignment.retired_holders.empty()) {
+  return partitions_[partition].may_move() && find_complete_backup(partition).is_valid() &&
+         context_.loop.get_time() - context_.map.get_confirmation_time() <= kMaxConfirmationAge &&
+         assignment.get_primary() == context_.id && assignment.retired_holders.empty();
+}
+
+bool Primary::try_hand_over(PartitionId partition, bool keeps_payloads) {
+  if (!may_hand_over(partition)) {
     return false;
   }
-  const Partition& state = partitions_[partition];
-  const ShardId backup = keeps_payloads || !may_become_backup(partition, state.replicas[1])
-                             ? context_.id
-                             : state.replicas[1].link->get_shard();
-  spdlog::debug("partition {} is handed over; the shard's delay is {} ms", partition, shard_delay_ / 1ms);
-  state.replicas[0].link->send_handover({partition, state.term, backup, state.estimate_byte_rate(now)});
+  const TimePoint now = context_.loop.get_time();
+  pending_handovers_.try_emplace(partition, PendingHandover{keeps_payloads, now});
   move_backoffs_[partition].record_move(now);
+  handler_->prepare_move(partition);
   return true;
+}
+
+void Primary::continue_handovers() {
+  const TimePoint now = context_.loop.get_time();
+  std::erase_if(pending_handovers_, [now](const auto& entry) { return now > entry.second.time + kHandoverTimeout; });
+  for (const auto& [partition, handover] : pending_handovers_) {
+    if (may_hand_over(partition) && (handler_->prepare_move(partition) || now >= handover.time + kMaxPreparationTime)) {
+      const Partition& state = partitions_[partition];
+      const ShardId backup = handover.keeps_payloads || !may_become_backup(partition, state.replicas[1])
+                                 ? context_.id
+                                 : state.replicas[1].link->get_shard();
+      spdlog::debug("partition {} is handed over; the shard's delay is {} ms", partition, shard_delay_ / 1ms);
+      state.replicas[0].link->send_handover({partition, state.term, backup, state.trials});
+    }
+  }
 }
 
 bool Primary::is_usable(const Replica& replica) const {
@@ -223,7 +259,7 @@ bool Primary::try_exchange_followers(PartitionId partition) {
     end_session(replica.session);
   }
   spdlog::debug("partition {} exchanges its backup and its standby", partition);
-  state.has_exchanged_followers = true;
+  handler_->prepare_move(partition);
   ++exchange_count_;
   choose_followers(partition);
   return true;

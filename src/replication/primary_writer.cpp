@@ -45,7 +45,7 @@ class Primary::Writer final : public EntryWriter {
     if (!fragment.empty()) {
       visit_remote_writers([&](EntryChannel& channel, WriterId id) { channel.send_data(id, fragment); });
       payload_.append(fragment);
-      get_state().byte_rate.add(static_cast<double>(fragment.size()), primary_.context_.loop.get_time());
+      get_state().count_payload(fragment.size(), primary_.context_.loop.get_time());
     }
   }
 
@@ -120,7 +120,7 @@ EntryIndex Primary::append_entry(PartitionId partition, const Slice& payload, co
     return 0;
   }
   Partition& state = partitions_[partition];
-  state.byte_rate.add(static_cast<double>(payload.size()), context_.loop.get_time());
+  state.count_payload(payload.size(), context_.loop.get_time());
   PayloadWriter writer(store_);
   writer.reserve_space(payload.size());
   writer.append(payload, true);

@@ -87,6 +87,9 @@ class LogHandler {
   virtual bool has_backlog(PartitionId /*partition*/) const { return false; }
   /// Whether a sender writes as fast as the log allows, and so would fill the queues of any holder.
   virtual bool has_bulk_transfer(PartitionId /*partition*/) const { return false; }
+  /// Starts whatever shortens the replay of a new primary, and the backfill of a new backup. Returns whether both would
+  /// be short now.
+  virtual bool prepare_move(PartitionId /*partition*/) { return true; }
   /// ReplicatedLog::get_primary_hint may have changed for any partition, without a new map.
   virtual void on_primary_changed() {}
   /// Loads the state that on_committed needs for an entry with `key`; see base/prefetch.h.
@@ -167,6 +170,7 @@ class ReplicatedLog {
   virtual std::unique_ptr<PendingRead> read(PartitionId partition, EntryIndex index, uint64_t offset, size_t max_size,
                                             ReadHandler handler) = 0;
   /// The log then tries the other holders, and tells the controller. Repeat it while the lag lasts.
+  /// `stream_byte_rate` is what the stream has just achieved.
   virtual void report_lag(PartitionId /*partition*/, PartitionLag /*lag*/, double /*stream_byte_rate*/) {}
 
   /// Whether this shard keeps released entries in an archive.

@@ -1,6 +1,6 @@
 #include "ingress/transfer_meter.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace eagerpipe {
 namespace {
@@ -11,15 +11,20 @@ class TransferMeterTest : public testing::Test {
   PartitionLag transfer_chunks(int count, Duration duration, Duration pause, Duration log_wait = 0s) {
     PartitionLag lag = PartitionLag::kNone;
     for (; count > 0; --count) {
-      meter_.begin_chunk(now_ += pause);
+      meter_.record_backlog(backlog_bytes_ += backlog_change_);
+      meter_.begin_chunk(now_ += pause, kChunkBytes);
       meter_.record_log_wait(log_wait);
       lag = meter_.end_chunk(now_ += duration);
     }
     return lag;
   }
 
- private:
+  static constexpr int64_t kChunkBytes = 1'000'000;
+
   TransferMeter meter_;
+  int64_t backlog_bytes_ = 0;
+  /// Per chunk.
+  int64_t backlog_change_ = 0;
   TimePoint now_;
 };
 
@@ -28,7 +33,27 @@ TEST_F(TransferMeterTest, ReportsChunksThatArriveWithoutAPauseForASecond) {
   EXPECT_EQ(transfer_chunks(8, 100ms, 0ms), PartitionLag::kNone);
   EXPECT_EQ(transfer_chunks(3, 100ms, 0ms), PartitionLag::kInput);
   EXPECT_EQ(transfer_chunks(1000, 100ms, 0ms, 90ms), PartitionLag::kReplication);
-  EXPECT_EQ(transfer_chunks(1, 50ms, 20ms), PartitionLag::kNone);
+  EXPECT_NEAR(meter_.get_byte_rate(), 10 * kChunkBytes, 1);
+  EXPECT_EQ(transfer_chunks(1, 50ms, 60ms), PartitionLag::kNone);
+}
+
+TEST_F(TransferMeterTest, StreamCatchesUpOnlyWhileItsBacklogFallsQuickly) {
+  backlog_change_ = kChunkBytes;
+  EXPECT_EQ(transfer_chunks(50, 100ms, 0ms), PartitionLag::kInput);
+  backlog_change_ = -kChunkBytes / 10;
+  EXPECT_EQ(transfer_chunks(10, 100ms, 0ms), PartitionLag::kInput);
+  backlog_change_ = -kChunkBytes / 4;
+  EXPECT_EQ(transfer_chunks(10, 100ms, 0ms), PartitionLag::kCatchUp);
+}
+
+TEST_F(TransferMeterTest, OneLongPauseIsNoLag) {
+  EXPECT_EQ(transfer_chunks(10, 50ms, 50ms), PartitionLag::kNone);
+  EXPECT_EQ(transfer_chunks(1, 2s, 50ms), PartitionLag::kNone);
+  backlog_bytes_ = 20 * kChunkBytes;
+  backlog_change_ = -kChunkBytes / 2;
+  for (int count = 0; count < 40; ++count) {
+    EXPECT_THAT(transfer_chunks(1, 50ms, 0ms), testing::AnyOf(PartitionLag::kNone, PartitionLag::kCatchUp));
+  }
 }
 
 }  // namespace

@@ -50,8 +50,8 @@ class HandoverTest : public testing::Test {
       if (const NodeId primary = find_primary(); primary != kNoNode) {
         cluster_.get_client(primary).write_entry(0, {0, entry_bytes_, EntryPlan::Releases::kEarlierEntries});
         cluster_.get_process(primary).map.set_confirmation_time(simulation_.get_time());
-        if (is_lagging_) {
-          cluster_.get_process(primary).log->report_lag(0, PartitionLag::kInput, INFINITY);
+        if (lag_ != PartitionLag::kNone && lag_byte_rates_[primary] > 0) {
+          cluster_.get_process(primary).log->report_lag(0, lag_, lag_byte_rates_[primary]);
         }
       }
       simulation_.run_for(20ms);
@@ -68,7 +68,9 @@ class HandoverTest : public testing::Test {
     return simulation_.run_until([&] { return model_.committed_count > committed_count; }, timeout);
   }
 
-  bool is_lagging_ = false;
+  PartitionLag lag_ = PartitionLag::kNone;
+  /// The rate at which the stream lags with each primary, or 0 if it does not.
+  std::array<double, 3> lag_byte_rates_ = {1e6, 1e6, 1e6};
   size_t entry_bytes_ = 10'000;
   LogCluster cluster_{1, 3, 1, LogSettings::kMinShardLimitBytes, 3};
   Simulation& simulation_ = cluster_.get_simulation();
@@ -96,26 +98,81 @@ TEST_F(HandoverTest, SlowPrimaryHandsOverAndBecomesTheStandby) {
   EXPECT_EQ(count_events("takeover_count"), 0U);
 }
 
-TEST_F(HandoverTest, LaggingStreamTriesEachHolderAndThenEverLessOften) {
+TEST_F(HandoverTest, StreamThatLagsEverywhereTriesEachHolderOnceAndThenRarely) {
   run_load(2s, true);
-  is_lagging_ = true;
+  lag_ = PartitionLag::kInput;
   run_load(3s, true);
   for (const NodeId node : {kBackup, kStandby}) {
     EXPECT_EQ(cluster_.get_process(node).log->get_status()["handover_count"], 1) << "node " << node;
   }
-  run_load(120s, true);
-  EXPECT_LE(count_events("handover_count"), 18U);
+  run_load(25s, true);
+  EXPECT_EQ(count_events("handover_count"), 2U);
+  run_load(95s, true);
+  EXPECT_LE(count_events("handover_count"), 8U);
 }
 
-TEST_F(HandoverTest, StreamThatCatchesUpStaysUnlessItsRateHasRisen) {
-  run_load(10s, true);
-  entry_bytes_ *= 2;
+TEST_F(HandoverTest, LaggingStreamReturnsToItsFastestHolder) {
+  lag_byte_rates_ = {1e6, 2e6, 1e6};
+  run_load(2s, true);
+  lag_ = PartitionLag::kInput;
+  run_load(6s, true);
+  EXPECT_EQ(find_primary(), kBackup);
+  run_load(20s, true);
+  EXPECT_EQ(count_events("handover_count"), 3U);
+}
+
+TEST_F(HandoverTest, LaggingStreamLeavesASlowPrimaryAtOnceForTheFastestHolder) {
+  set_write_latency(kPrimary, 20ms);
+  set_write_latency(kBackup, 20ms);
+  lag_byte_rates_ = {1e6, 1e6, 0};
   run_load(1s, true);
-  is_lagging_ = true;
-  run_load(5s, true);
+  lag_ = PartitionLag::kReplication;
+  run_load(500ms, true);
+  EXPECT_EQ(find_primary(), kStandby);
+  EXPECT_EQ(count_events("handover_count"), 1U);
+}
+
+TEST_F(HandoverTest, LaggingStreamDoesNotTryASlowHolder) {
+  set_write_latency(kBackup, 20ms);
+  run_load(1s, true);
+  lag_ = PartitionLag::kInput;
+  run_load(25s, true);
+  EXPECT_EQ(find_primary(), kStandby);
+  EXPECT_EQ(count_events("handover_count"), 1U);
+}
+
+TEST_F(HandoverTest, StreamThatCatchesUpStays) {
+  run_load(2s, true);
+  lag_ = PartitionLag::kCatchUp;
+  run_load(20s, true);
+  EXPECT_EQ(count_events("handover_count") + count_events("backup_exchange_count"), 0U);
+}
+
+TEST_F(HandoverTest, StreamThatHasJustBecomeHeavyWaitsForRoom) {
+  entry_bytes_ = 1000;
+  run_load(20s, true);
+  entry_bytes_ = 20'000;
+  run_load(1s, true);
+  lag_ = PartitionLag::kInput;
+  run_load(3s, true);
   EXPECT_EQ(count_events("handover_count"), 0U);
-  run_load(5s, true);
+  run_load(3s, true);
   EXPECT_GT(count_events("handover_count"), 0U);
+}
+
+TEST_F(HandoverTest, MildSlownessThatVariesIsRemediedOnceItHasLasted) {
+  const auto run_slow_load = [this](int round_count) {
+    for (int round = 0; round < round_count; ++round) {
+      set_write_latency(kPrimary, 25ms);
+      run_load(400ms, true);
+      set_write_latency(kPrimary, 0s);
+      run_load(100ms, true);
+    }
+  };
+  run_slow_load(8);
+  EXPECT_EQ(find_primary(), kPrimary);
+  run_slow_load(10);
+  EXPECT_EQ(find_primary(), kBackup);
 }
 
 TEST_F(HandoverTest, StandbyCommitsTheEntriesThatABriefPauseOfTheBackupDelays) {
