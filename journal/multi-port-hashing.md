@@ -165,5 +165,6 @@ in flight. Runs vary too much to compare, so the variants then alternated every 
 | Plus twice the jitter | 303 | 408; 124; 188 | 13.3; 35.5 |
 | Plus four times the jitter | 268 | 384; 130; 174 | 15.4; 57.9 |
 
-Jitter is the mean difference between a sample and the delay that its queue predicts, so a path's own queue adds none. **Chosen:** three times the jitter, without the samples over 50 ms.
-It costs the mesh 14.0 and 40.2 ms, and takes a simulated port of 500 Mb/s with 20 ms of jitter from 155 to over 450 Mb/s. A stream window that shrinks at 300 ms of queue instead of 20 gained nothing.
+Jitter is the mean difference between a sample and the delay that its queue predicts, so a path's own queue adds none. **Chosen:** three times the jitter, without the samples over 50 ms,
+and at most 12 ms of the path's best throughput. Without that bound, the streams that a failure spared on ports of 100 Mb/s kept only 79% of their throughput in one of six seeds.
+It costs the mesh 14.2 and 40.5 ms, and takes a simulated port of 1 Gb/s that delays a quarter of the time by 20 ms from 443 to 899 Mb/s. A stream window that shrinks at 300 ms of queue instead of 20 gained nothing.

@@ -28,7 +28,9 @@ void Primary::start_term(PartitionId partition, uint32_t term, ShardId silent_sh
   EAGERPIPE_CHECK(copy.header.gap.is_empty() && !find_needed_absent_entry(copy) && term > get_term(partition));
   suspend_term(partition);
   Partition& state = partitions_[partition];
-  if (led_partitions_.insert(partition).second && term != assignment.epoch && !handover) {
+  // The controller's swaps for load bring no backlog, and are so frequent that they would suspend every remedy.
+  const bool is_planned = handover || (assignment.get_primary() == context_.id && assignment.has_complete_backup());
+  if (led_partitions_.insert(partition).second && term != assignment.epoch && !is_planned) {
     takeover_time_ = context_.loop.get_time();
   }
   state.term = term;

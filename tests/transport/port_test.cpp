@@ -114,13 +114,23 @@ TEST(JitterTest, JitterAboveTheTargetQueueDoesNotCloseTheWindow) {
   EXPECT_GT(measure_mbit_s(simulation, 3s, [&] { return receiver.received_bytes; }), 0.9 * 500);
 }
 
-TEST(JitterTest, WindowCoversJitterOfManyTimesTheTargetQueue) {
-  Simulation simulation(2, {.socket_buffer_bytes = 4U << 20, .jitter = 20ms});
-  TestNode sender(simulation, "sender", {.port_count = 1, .port = {.rate_mbit_s = 500}});
-  TestNode receiver(simulation, "receiver", {.port_count = 1, .port = {.rate_mbit_s = 500}});
+TEST(JitterTest, WindowOfAFastPathCoversJitterOfManyTimesTheTargetQueue) {
+  Simulation simulation(2, {.socket_buffer_bytes = 4U << 20});
+  TestNode sender(simulation, "sender", {.port_count = 1, .port = {.rate_mbit_s = 1000}});
+  TestNode receiver(simulation, "receiver", {.port_count = 1, .port = {.rate_mbit_s = 1000}});
   sender.connect(receiver).open(1, kEndless);
-  simulation.run_for(2s);
-  EXPECT_GT(measure_mbit_s(simulation, 3s, [&] { return receiver.received_bytes; }), 0.9 * 500);
+  simulation.run_for(200ms);
+  const auto run_with_jitter = [&](Duration duration) {
+    for (Duration time{}; time < duration; time += 5ms) {
+      const Duration delay = simulation.generate_random(4) == 0 ? 20ms : 1ms;
+      simulation.get_fabric().set_port(receiver.name, 0, {.rate_mbit_s = 1000, .delay = delay});
+      simulation.run_for(5ms);
+    }
+  };
+  run_with_jitter(2s);
+  const uint64_t start_bytes = receiver.received_bytes;
+  run_with_jitter(2s);
+  EXPECT_GT(static_cast<double>(receiver.received_bytes - start_bytes) * 8e-6 / 2, 800);
 }
 
 TEST_F(PortTest, LightLinksSpreadOverThePorts) {
