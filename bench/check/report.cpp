@@ -161,6 +161,19 @@ Report describe_traffic(const History& history) {
           {"disordered_fraction", divide(&Counters::disordered_segment_count, &Counters::tcp_segment_count)}};
 }
 
+/// The intervals after `start_s` in which some partition lacked a second complete copy, for whatever reason.
+Report list_replication_gaps(const History& history, double start_s) {
+  auto gaps = Report::array();
+  for (const ReplicationChange& change : history.replication_changes) {
+    if (!change.is_fully_replicated && change.time_s >= start_s) {
+      gaps.push_back({change.time_s, nullptr});
+    } else if (change.is_fully_replicated && !gaps.empty()) {
+      gaps.back()[1] = change.time_s;
+    }
+  }
+  return gaps;
+}
+
 Report describe_faults(const RunAnalysis& run) {
   Report faults = Report::array();
   // Those that no fault so far has affected.
@@ -178,7 +191,8 @@ Report describe_faults(const RunAnalysis& run) {
                       {"target_nodes", record.target_nodes},
                       {"unaffected_stream_count", record.unaffected_streams.size()},
                       {"spared_stream_count", spared_streams.size()},
-                      {"time_to_full_replication_s", to_json(compute_time_to_full_replication_s(run, index))}});
+                      {"time_to_full_replication_s", to_json(compute_time_to_full_replication_s(run, index))},
+                      {"replication_gaps_s", list_replication_gaps(run.history, record.applied_s)}});
   }
   return faults;
 }
