@@ -1,5 +1,6 @@
 // Random load and faults, checked against LogModel: nothing committed is lost or changed (I5 to I7), and all partitions
 // recover. EAGERPIPE_SEED_COUNT runs more schedules.
+#include <cmath>
 #include <cstdlib>
 
 #include <gtest/gtest.h>
@@ -130,7 +131,8 @@ class FaultSchedule {
       for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
         if (cluster_.is_running(node) && cluster_.get_client(node).get_partitions().contains(partition)) {
           cluster_.get_process(node).map.set_confirmation_time(simulation_.get_time());
-          cluster_.get_process(node).log->report_lag(partition, lag, INFINITY);
+          // With equal rates, each holder would be tried only once.
+          cluster_.get_process(node).log->report_lag(partition, lag, std::ldexp(1e9, static_cast<int>(draw(8))));
         }
       }
     }
