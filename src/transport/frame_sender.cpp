@@ -228,10 +228,10 @@ void FrameSender::record_deliveries(const Deliveries& deliveries, TimePoint answ
       base_round_trip_.record_sample(round_trip, now);
       const double rate = static_cast<double>(delivery.body_bytes) / to_seconds(round_trip);
       context_.max_frame_rate = std::max(context_.max_frame_rate, rate);
+      estimator.set_fastest_frame_rate(context_.fastest_frame_rate = std::max(context_.fastest_frame_rate, rate));
       frame_bytes_ += (static_cast<double>(delivery.body_bytes) - frame_bytes_) / 8;
       frame_round_trip_ += (round_trip - frame_round_trip_) / 8;
     }
-    estimator.record_throughput(static_cast<double>(delivery.queued_bytes) / to_seconds(round_trip));
     estimator.record_delivery(now, delivery.queued_bytes, round_trip - get_base_round_trip());
     last_network_delay_ = round_trip - get_base_round_trip();
     lasting_delay_.record_sample(last_network_delay_, now);

@@ -11,9 +11,10 @@ constexpr double kTargetQueueSeconds = 4e-3;
 /// window that took this delay for its own queue would shrink to the minimum.
 constexpr double kJitterFactor = 3;
 constexpr double kJitterGain = 1.0 / 8;
-/// That part is at most this time at the path's best throughput, because on a slow port the queues of other links look
-/// like jitter too.
-constexpr double kMaxJitterQueueSeconds = 12e-3;
+/// That part is at most this time at the shard's fastest rate. A shard whose ports have never reached the second value
+/// gets none, because there the frames of other links take so long that they look like jitter too.
+constexpr double kMaxJitterQueueSeconds = 16e-3;
+constexpr double kMinJitterFrameRate = 40e6;
 /// Bounds the bytes that wait for a delayed acknowledgment, so that their buffers are soon reused.
 constexpr size_t kMaxUnrequestedBytes = 1U << 20;
 /// The queue of a slow path, and the most by which one acknowledgment widens its window.
@@ -123,8 +124,9 @@ size_t PathEstimator::get_window_bytes() const {
   const size_t min_bytes =
       min_frame_bytes_ * (min_frame_bytes_ == kMinFrameBytes ? 1 : static_cast<size_t>(3 * min_window_factor_));
   const double rate = std::max(get_rate() * window_factor_, peak_rate_);
-  const double jitter_bytes =
-      std::min(kJitterFactor * get_rate() * jitter_seconds_, max_throughput_ * kMaxJitterQueueSeconds);
+  const double max_jitter_bytes =
+      fastest_frame_rate_ < kMinJitterFrameRate ? 0 : fastest_frame_rate_ * kMaxJitterQueueSeconds;
+  const double jitter_bytes = std::min(kJitterFactor * get_rate() * jitter_seconds_, max_jitter_bytes);
   const double queue_bytes = is_rate_overstated_ ? 0 : rate * kTargetQueueSeconds + jitter_bytes;
   return std::min(std::max(static_cast<size_t>(queue_bytes) + 2 * burst_bytes_, min_bytes), max_window_bytes_);
 }

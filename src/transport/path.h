@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <memory>
 #include <optional>
 
@@ -26,8 +25,8 @@ class PathEstimator {
   void record_removed(size_t bytes);
   /// A frame that made `queued_bytes` was acknowledged `delay` later than the base round trip.
   void record_delivery(TimePoint now, size_t queued_bytes, Duration delay);
-  /// The path has delivered at least `byte_rate` over a whole round trip.
-  void record_throughput(double byte_rate) { max_throughput_ = std::max(max_throughput_, byte_rate); }
+  /// Some path of this shard has delivered a frame at `byte_rate`, over its whole round trip.
+  void set_fastest_frame_rate(double byte_rate) { fastest_frame_rate_ = byte_rate; }
   /// One acknowledgment answered a request, and further requests for `bytes`.
   void record_burst(size_t bytes);
   /// Lowers the estimate to that of `other`.
@@ -77,7 +76,7 @@ class PathEstimator {
   double peak_rate_ = 0;
   /// The mean difference between a sample and the delay that its queue and the rate predict.
   double jitter_seconds_ = 0;
-  double max_throughput_ = 0;
+  double fastest_frame_rate_ = 0;
   /// The last sample was longer than a sample may be, so the rate is overstated, and probing raises it further.
   bool is_rate_overstated_ = false;
   double window_factor_ = 1;

@@ -96,6 +96,8 @@ struct ShardContext {
   uint64_t evicted_channel_count = 0;
   /// As Transport::take_max_frame_rate.
   double max_frame_rate = 0;
+  /// The same, but never cleared.
+  double fastest_frame_rate = 0;
   /// Where a data frame's record headers and small items are collected.
   Bytes frame_scratch;
 
