@@ -47,7 +47,7 @@ The simulator showed none of these causes. They come from the chunks' waits and 
 
 | Cause | Evidence | Change |
 | --- | --- | --- |
-| Each swap by the controller counted as a takeover, and suspended all of its target's remedies for 8 s. Swaps came every 2 s. | Shards with 20 to 77 ms of delay for 24 s made no handover. | Only a failure counts. |
+| Each swap by the controller counted as a takeover, and suspended all of its target's remedies for 8 s. Swaps came every 2 s. | Shards with 20 to 77 ms of delay for 24 s made no handover. | Only a predecessor that has failed, or has 100 ms of delay, counts. |
 | A starved machine's delay is below the threshold of 30 ms. | The median delay is 4 ms at under 0.1 lost cores, 11 ms at 1 to 1.5, and 21 to 35 ms above. | The threshold is 12 ms, against the followers' median. Fast ticks erase no evidence while the mean is slow. |
 | A lagging stream tried its holders in a fixed order. | One returned twice to a machine that lost 1.8 cores. | It skips slow holders, and the rate of each trial passes to the successor. |
 | Three rules guessed whether a stream was catching up, from its earlier rate. | An elephant that lags from its start has none. | The tap announces its backlog. |

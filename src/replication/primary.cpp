@@ -7,6 +7,12 @@
 #include "routing/epoch.h"
 
 namespace eagerpipe::replication {
+namespace {
+
+/// A primary with this delay leaves its successor a backlog, as a failed one does.
+constexpr Duration kSevereDelay = 100ms;
+
+}  // namespace
 
 Primary::Primary(const ShardContext& context, LogStore& store, StepQueue& steps, PartitionTable table,
                  const RoutingSettings& routing)
@@ -28,11 +34,7 @@ void Primary::start_term(PartitionId partition, uint32_t term, ShardId silent_sh
   EAGERPIPE_CHECK(copy.header.gap.is_empty() && !find_needed_absent_entry(copy) && term > get_term(partition));
   suspend_term(partition);
   Partition& state = partitions_[partition];
-  // The controller's swaps for load bring no backlog, and are so frequent that they would suspend every remedy.
-  const bool is_planned = handover || (assignment.get_primary() == context_.id && assignment.has_complete_backup());
-  if (led_partitions_.insert(partition).second && term != assignment.epoch && !is_planned) {
-    takeover_time_ = context_.loop.get_time();
-  }
+  const bool is_inherited = led_partitions_.insert(partition).second && term != assignment.epoch;
   state.term = term;
   state.is_suspended = state.is_acquisition_queued = false;
   state.durable_index.reset();
@@ -57,6 +59,15 @@ void Primary::start_term(PartitionId partition, uint32_t term, ShardId silent_sh
         state.replicas.push_back(std::move(replica));
       }
     }
+  }
+  // Other changes bring no backlog, and are so frequent that they would suspend every remedy.
+  const bool is_planned = handover || (assignment.get_primary() == context_.id && assignment.has_complete_backup());
+  const auto has_failed = [this](const Replica& replica) {
+    return replica.link->get_shard_delay() >= kSevereDelay ||
+           context_.map.get().nodes[replica.link->get_shard().node].state != NodeState::kUp;
+  };
+  if (is_inherited && (!is_planned || std::ranges::any_of(state.replicas, has_failed))) {
+    takeover_time_ = context_.loop.get_time();
   }
   if (handover && state.replicas.size() == 2) {
     state.trials = handover->trials;
