@@ -168,4 +168,4 @@ in flight. Runs vary too much to compare, so the variants then alternated every 
 Jitter is the mean difference between a sample and the delay that its queue predicts, so a path's own queue adds none. **Chosen:** three times the jitter, without the samples over 50 ms,
 on shards that have sent a frame at 320 Mb/s, and at most 16 ms of that rate. On slower ports the frames of other links look like jitter: with ports of 100 Mb/s, the streams that
 a failure spared kept only 66 to 77% of their throughput in 4 of 16 seeds, and with the condition at least 95% in all. A bound from each path's bytes in flight over a round trip did not prevent that.
-A simulated port of 1 Gb/s that delays a quarter of the time by 20 ms now carries twice as much as before. A stream window that shrinks at 300 ms of queue instead of 20 gained nothing.
+A simulated port of 1 Gb/s that delays a quarter of the time by 20 ms now carries 728 instead of 443 Mb/s. A stream window that shrinks at 300 ms of queue instead of 20 gained nothing.

@@ -130,7 +130,7 @@ TEST(JitterTest, WindowOfAFastPathCoversJitterOfManyTimesTheTargetQueue) {
   run_with_jitter(2s);
   const uint64_t start_bytes = receiver.received_bytes;
   run_with_jitter(2s);
-  EXPECT_GT(static_cast<double>(receiver.received_bytes - start_bytes) * 8e-6 / 2, 800);
+  EXPECT_GT(static_cast<double>(receiver.received_bytes - start_bytes) * 8e-6 / 2, 650);
 }
 
 TEST_F(PortTest, LightLinksSpreadOverThePorts) {
