@@ -12,7 +12,7 @@
 | A connection can take data | It gets a frame of about 1 ms of port time, chosen by a rendezvous hash that is weighted by measured rate and both ends' port load. A port that would finish clearly later is skipped. | A late choice follows the live load. |
 | A connection makes no progress | Its frames are resent on another, later if the link has queues or if a recent resend was unnecessary. | A port failure resets no stream, and duplicates must not feed a congestion. |
 | A frame takes long to arrive | The receiver reports its progress every 40 ms. | A slow link is not a silent one. |
-| Acknowledgments come at irregular times | The connection's window, of 4 ms at its rate, grows by three times that jitter. | A machine that is short of CPU time delays every frame, without a queue. |
+| Acknowledgments come at irregular times, and the ports are fast | The connection's window, of 4 ms at its rate, grows by three times that jitter. | A machine that is short of CPU time delays every frame, without a queue. |
 | Frames queue for over 500 ms | The connection's window shrinks, down to 16 KiB, where a client's starts. For a C++ tap whose [D](#timeouts) is over 1 s, both are 4 KiB. | Control messages wait behind that data. |
 | A Python tap's frames queue for over 500 ms, for a whole round trip | Its window, which starts at 8 KiB, falls to a quarter, down to 2 KiB. Only then does it measure its base round trip anew. | It cannot tell a longer path from the queue of other taps. |
 | Frames queue for over 100 ms | The link keeps one frame of excess traffic in flight, apart from its minimum share beside live traffic. | Live frames of all links wait in a port's queue. |
