@@ -30,6 +30,7 @@ class TenantDeletionTest : public IngressFixture, public testing::WithParamInter
     schedule_.partition_count = 6;
     schedule_.has_archive = true;
     schedule_.stages[0].snapshot_bytes = 5000;
+    schedule_.stages[0].poison_interval = 60;
     for (size_t index = 0; index < kDeletedStreamCount; ++index) {
       // Half of them are open at the deletion.
       add_stream(kChunkCount, kChunkBytes, index % 2 == 0 ? 30ms : 200ms).tenant = "acme";
@@ -64,6 +65,17 @@ class TenantDeletionTest : public IngressFixture, public testing::WithParamInter
     });
   }
 
+  bool has_quarantined_chunk() {
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      for (const nlohmann::json& chunks : node.send_role_request("quarantines", nlohmann::json::object())) {
+        if (std::ranges::any_of(chunks, [](const nlohmann::json& chunk) { return chunk["tenant"] == "acme"; })) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   bool is_erased() { return get_map().erasure.erased_version >= get_map().tenants.at(0).deletion_version; }
 };
 
@@ -74,6 +86,7 @@ TEST_P(TenantDeletionTest, NoByteRemainsAndOthersLoseNothingThroughPowerLosses) 
   simulation_.run_for(3s);
   SimulatedNode& late_node = cluster_->get_node(random() % 2 == 0 ? "ingress-1" : "sink-1");
   ASSERT_TRUE(has_tenant_bytes(cluster_->get_node("ingress-1")) && has_tenant_bytes(cluster_->get_node("sink-1")));
+  ASSERT_TRUE(poll_until([this] { return has_quarantined_chunk(); }));
   late_node.stop(true);
   simulation_.run_for(3s);
   ASSERT_EQ(execute_request("delete_tenant", {{"name", "acme"}}).status, ExitCode::kSuccess);
