@@ -31,13 +31,10 @@ void TenantLimiter::Claim::set_waiting_for_slot(bool is_waiting) {
 TenantLimiter::SlotState TenantLimiter::Claim::request_slot(TimePoint now) {
   const uint32_t max_count = limiter_.quota_.stream_count;
   const uint32_t open_count = limiter_.open_stream_count_;
-  SlotState state = SlotState::kPending;
-  if (max_count == 0 || open_count < std::min(limiter_.slot_count_, max_count)) {
-    state = SlotState::kFree;
-  } else if (uint64_t{open_count} + limiter_.other_slot_count_.value_or(0) >= max_count) {
+  const bool has_slot = max_count == 0 || open_count < std::min(limiter_.slot_count_, max_count);
+  SlotState state = has_slot || limiter_.is_leader_silent(now) ? SlotState::kFree : SlotState::kPending;
+  if (!has_slot && uint64_t{open_count} + limiter_.other_slot_count_.value_or(0) >= max_count) {
     state = SlotState::kExhausted;
-  } else if (limiter_.is_leader_silent(now)) {
-    state = SlotState::kFree;
   }
   limiter_.active_time_ = now;
   set_waiting_for_slot(state == SlotState::kPending);

@@ -44,7 +44,9 @@ def test_tap_list_shows_drops_a_full_spool_and_a_lost_tap(
     cluster.run("tenant", "set", "default", "--rate-mbit-s", 0.01)
     (directory / "2.pcap").write_bytes(build_capture(make_names("d", 40_000)))
     wait_until(lambda: sum_metric(cluster, "full_spool") == 1, "the spool is nearly full")
-    wait_until(lambda: re.search(r"default +hq +busy .* \d+% .*tenant_quota", cluster.run("tap", "list").stdout), "busy")
+    wait_until(
+        lambda: re.search(r"default +hq +busy .* \d+% .*tenant_quota", cluster.run("tap", "list").stdout), "busy"
+    )
 
     sender.kill()
     wait_until(lambda: list_taps(cluster)["hq"]["state"] == "disconnected", "the tap is gone")
