@@ -77,7 +77,8 @@ class IngressStream {
   void prefetch_for_maintenance() const;
   /// Loads what is_quiet needs.
   void prefetch_activity() const {
-    prefetch_object(&tap_);
+    prefetch_object(&is_closing_);
+    prefetch_bytes(&tap_, 1);
     prefetch_object(&charged_backlog_bytes_);
     routes_.prefetch_state();
   }
