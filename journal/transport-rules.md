@@ -43,6 +43,7 @@ that says so, whatever D is; on a slow link, that map can take seconds. A link t
 | Where | Without | Time | Then |
 | --- | --- | --- | --- |
 | Connecting client | Progress of the handshake | As the next row, and at least 5 s | The link closes |
+| Node that connects to a controller | Progress of the handshake | T; up to 60 s while the controller's kernel answers | The link closes |
 | Node that opens a feedback link to ingress | Progress of the handshake | 2 T | The link closes |
 | Either end | Any input, while an answer is due | T + 8 D, at most T + 30 s | The link closes |
 | Client or last stage | Any input from a primary, while an answer is due | A quarter of the previous row, plus two round trips | It [asks the other holders](../docs/protocol.md#locator-service-9) for a successor |

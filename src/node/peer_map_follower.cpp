@@ -1,9 +1,12 @@
 #include "node/peer_map_follower.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 namespace eagerpipe {
+
+constexpr size_t kSourceCount = 3;
 
 class PeerMapFollower::Source {
  public:
@@ -13,7 +16,8 @@ class PeerMapFollower::Source {
         local_map_(local_map),
         next_node_index_(first_node_index),
         subscription_(view_, [this, handle_map] { handle_map(view_.get_shared()); }),
-        client_(loop, transport, view_, [this](bool /*has_answered*/) { return select_endpoint(); }) {}
+        client_(
+            loop, transport, view_, [this](bool /*has_answered*/) { return select_endpoint(); }, {}, kSourceCount) {}
 
   void request_update() { view_.request_update(); }
 
@@ -39,7 +43,7 @@ PeerMapFollower::PeerMapFollower(EventLoop& loop, Transport& transport, const Sa
   const std::vector<NodeInfo>& nodes = local_map.get()->nodes;
   const size_t own_index = std::ranges::find(nodes, node_name, &NodeInfo::name) - nodes.begin();
   const auto stride = static_cast<size_t>(std::ceil(std::cbrt(nodes.size())));
-  for (const size_t distance : {size_t{1}, stride, stride * stride}) {
+  for (const size_t distance : std::array<size_t, kSourceCount>{1, stride, stride * stride}) {
     sources_.emplace_back(loop, transport, local_map, own_index + distance, handle_map);
   }
 }

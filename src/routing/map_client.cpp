@@ -104,12 +104,13 @@ class MapClient::Attempt final : LinkHandler {
 };
 
 MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, SourceSelector select_source,
-                     ErrorHandler handle_error)
+                     ErrorHandler handle_error, size_t client_count)
     : loop_(loop),
       transport_(transport),
       view_(view),
       select_source_(std::move(select_source)),
       handle_error_(std::move(handle_error)),
+      max_short_wait_count_((kMaxShortWaitCount + client_count - 1) / client_count),
       reconnect_timer_(loop, [this] { check_source(); }),
       quiet_timer_(loop, [this] { try_suspend(); }),
       request_subscription_(
@@ -130,7 +131,7 @@ Duration MapClient::get_first_message_timeout() const {
   if (view_.get().version == 0) {
     return kFirstMessageTimeout;
   }
-  if (unconfirmed_source_count_ <= kMaxShortWaitCount) {
+  if (unconfirmed_source_count_ <= max_short_wait_count_) {
     return kConfirmationTimeout;
   }
   return kFirstMessageTimeout * (1 << std::min(backoff_count_, kMaxBackoffCount));
@@ -175,7 +176,7 @@ void MapClient::check_source() {
       reconnect_timer_.start_at(deadline);
       return;
     }
-    backoff_count_ += unconfirmed_source_count_ > kMaxShortWaitCount ? 1 : 0;
+    backoff_count_ += unconfirmed_source_count_ > max_short_wait_count_ ? 1 : 0;
   }
   start_attempt();
 }

@@ -25,8 +25,9 @@ class MapClient : private LinkHandler {
   /// Returns the shard for the next attempt. `has_answered` tells whether the previous one sent anything.
   using SourceSelector = std::function<Endpoint(bool has_answered)>;
 
+  /// `client_count` clients search for the same map at once, and share the attempts that follow each other quickly.
   MapClient(EventLoop& loop, Transport& transport, MapView& view, SourceSelector select_source,
-            ErrorHandler handle_error = {});
+            ErrorHandler handle_error = {}, size_t client_count = 1);
   /// Tries `seeds`, which is not empty, and the ingress and sink nodes of the newest map in turn.
   MapClient(EventLoop& loop, Transport& transport, MapView& view, std::vector<Endpoint> seeds,
             ErrorHandler handle_error = {});
@@ -61,6 +62,7 @@ class MapClient : private LinkHandler {
   MapView& view_;
   SourceSelector select_source_;
   ErrorHandler handle_error_;
+  const size_t max_short_wait_count_;
   std::list<Attempt> attempts_;
   /// The source. It stays until an attempt connects, because its network may only be congested.
   std::unique_ptr<Link> link_;
