@@ -32,3 +32,10 @@ At 1 Gb/s of packet time, with default settings:
 
 No flow is evicted. The limits on buffered bytes still apply, and are reported as `stream.buffer_evicted` and `decode.buffer_evicted`. Without its limit of 32 MiB, `decode`
 would keep the unfinished messages of the connections that never close, and add 500 MB to each checkpoint.
+
+A local cluster on three cores, which builds also used, took that traffic from a pipe at up to 1 Gb/s. It evicted no flow in 42 GB, and its ingress logs reached 71%. But the stream moved after
+70 s, the restore took over 500 ms, and the watchdog isolated it. An isolated stage writes its snapshot in one call, so results then paused for 0.9 s at every checkpoint, 3 s apart. Now a
+restore of over 64 MiB names no stream to the watchdog. In 20 GB with one failover, the pauses over 0.3 s fell from 23 to 8 a minute, and two periods of over 20 s with over 500,000 flows had none.
+
+**What remains.** A restore is still one call. The longest pauses, 2 to 5.5 s, came with moves and the failover; the shorter ones were not traced. A restore beyond the link timeout, twice
+in a row, still isolates the stream. No idle machine has run this yet.

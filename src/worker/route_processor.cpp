@@ -3,6 +3,13 @@
 #include "base/error.h"
 
 namespace eagerpipe {
+namespace {
+
+/// Restoring a built-in stage from more is slow without a fault, so the watchdog does not learn its stream. In
+/// isolation, each of its snapshots would stall it for as long.
+constexpr size_t kLargeSnapshotBytes = 64U << 20;
+
+}  // namespace
 
 StageCall get_stage_call(StageMethod method) {
   if (method == StageMethod::kCreateProcessor) {
@@ -56,7 +63,11 @@ std::optional<uint64_t> RouteProcessor::start_call(StageMethod method, const Chu
     start_sandbox_call(chunk, input);
     return std::nullopt;
   }
-  const CallSlot::Scope scope(host_.get_call_slot(), call_);
+  RunningCall published_call = call_;
+  if (method == StageMethod::kCreateProcessor && input.size() > kLargeSnapshotBytes && !version_->spec.is_plugin()) {
+    published_call.stream_id = 0;
+  }
+  const CallSlot::Scope scope(host_.get_call_slot(), published_call);
   const uint64_t return_value = local_.call(*version_->stage, method, chunk, input, output, deferred_output);
   if (output.has_overflow()) {
     deferred_output = output.take_overflow();

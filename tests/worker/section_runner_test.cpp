@@ -49,6 +49,7 @@ class RecordingSender final : public ChannelSender {
 
 /// What the stage's calls do. By default it forwards its input, and its snapshot is the one that it was restored from.
 struct Script {
+  std::function<void()> create_processor = [] {};
   std::function<void(const ChunkInfo&, StageOutput&)> begin_chunk = [](const ChunkInfo&, StageOutput&) {};
   std::function<size_t(ByteView, StageOutput&)> process = [](ByteView input, StageOutput& output) {
     output.forward(input);
@@ -79,6 +80,7 @@ class ScriptedStage final : public Stage {
 
   std::unique_ptr<StreamProcessor> create_processor(const StreamInfo& /*stream*/, uint32_t /*pipeline_version*/,
                                                     ByteView snapshot) override {
+    script_.create_processor();
     return std::make_unique<ScriptedProcessor>(script_, snapshot);
   }
 
@@ -258,6 +260,18 @@ TEST_P(LocalSectionRunnerTest, PublishesCallAndEndsTurnThatTheWatchdogHasSampled
   EXPECT_EQ(std::tie(sample->call.partition, sample->call.stream_id, sample->call.sequence, sample->call.method),
             std::tuple(5, 8, 7, StageMethod::kBeginChunk));
   EXPECT_FALSE(slot.take_sample());
+}
+
+TEST_P(LocalSectionRunnerTest, RestoreOfALargeSnapshotNamesNoStreamToTheWatchdog) {
+  std::vector<uint64_t> stream_ids;
+  script.create_processor = [&] { stream_ids.push_back(slot.take_sample().value().call.stream_id); };
+  for (const size_t size : {64U << 20, (64U << 20) + 1}) {
+    RouteProcessor processor(host, route, pipeline, [] {});
+    Bytes deferred_output;
+    ASSERT_TRUE(processor.load_stage());
+    processor.start_call(StageMethod::kCreateProcessor, {}, Bytes(size), output, deferred_output);
+  }
+  EXPECT_EQ(stream_ids, (std::vector<uint64_t>{8, 0}));
 }
 
 TEST_P(LocalSectionRunnerTest, TakesItsShareFromTheRestoreAndThenFromEachChunk) {
