@@ -94,34 +94,6 @@ bool TapSession::read_items() {
 }
 
 TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
-  if (item.type == kDataType && is_opened_) {
-    return append_data(item.bytes, item.arrival_time);
-  }
-  if (item.type == SmallChunk::kType && is_opened_) {
-    return add_small_chunk(item.bytes, item.arrival_time);
-  }
-  if (item.type == ChunkHeader::kType && is_opened_) {
-    return begin_chunk(decode<ChunkHeader>(item.bytes.get_bytes()), item.arrival_time);
-  }
-  if (item.type == GrantRequest::kType && grant_) {
-    return request_grant(decode<GrantRequest>(item.bytes.get_bytes()));
-  }
-  if (item.type == TapBacklog::kType && is_opened_) {
-    transfer_meter_.record_backlog(decode<TapBacklog>(item.bytes.get_bytes()).byte_count);
-    return Outcome::kHandled;
-  }
-  if (item.type == InputMapping::kType && is_opened_) {
-    next_mapping_ = decode<InputMapping>(item.bytes.get_bytes());
-    return Outcome::kHandled;
-  }
-  if (item.type == CaptureProgress::kType && is_opened_) {
-    next_progress_ = decode<CaptureProgress>(item.bytes.get_bytes());
-    return Outcome::kHandled;
-  }
-  if (item.type == TapStatus::kType && is_opened_) {
-    stream_->get_tap_health().status = sanitize_status(decode<TapStatus>(item.bytes.get_bytes()));
-    return Outcome::kHandled;
-  }
   if (item.type == OpenStream::kType && stream_ == nullptr) {
     if (!channel_->begin_request()) {
       return Outcome::kWaiting;
@@ -132,7 +104,72 @@ TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
     }
     return outcome;
   }
-  return reject_invalid(fmt::format("tap message of type {} is unknown or out of order", item.type));
+  if (!is_opened_) {
+    return reject_item(item);
+  }
+  if (item.type == InputMapping::kType) {
+    next_mapping_ = decode<InputMapping>(item.bytes.get_bytes());
+    return Outcome::kHandled;
+  }
+  if (item.type == CaptureProgress::kType) {
+    next_progress_ = decode<CaptureProgress>(item.bytes.get_bytes());
+    return Outcome::kHandled;
+  }
+  if (item.type == TapBacklog::kType) {
+    transfer_meter_.record_backlog(decode<TapBacklog>(item.bytes.get_bytes()).byte_count);
+    return Outcome::kHandled;
+  }
+  if (item.type == TapStatus::kType) {
+    stream_->get_tap_health().status = sanitize_status(decode<TapStatus>(item.bytes.get_bytes()));
+    return Outcome::kHandled;
+  }
+  if (const uint16_t count = stream_->get_log().get_record().lanes.count; count != lane_count_) {
+    return reject_invalid(
+        fmt::format("the stream's open generation has {} lanes, and the tap has {}", count, lane_count_));
+  }
+  LaneMerge* const merge = stream_->get_merge();
+  return merge == nullptr ? handle_chunk_item(item) : handle_round_item(item, *merge);
+}
+
+TapSession::Outcome TapSession::handle_chunk_item(const ChannelItem& item) {
+  switch (item.type) {
+    case kDataType:
+      return append_data(item.bytes, item.arrival_time);
+    case SmallChunk::kType:
+      return add_small_chunk(item.bytes, item.arrival_time);
+    case ChunkHeader::kType:
+      return begin_chunk(decode<ChunkHeader>(item.bytes.get_bytes()), item.arrival_time);
+    case GrantRequest::kType:
+      return request_grant(decode<GrantRequest>(item.bytes.get_bytes()));
+    default:
+      return reject_item(item);
+  }
+}
+
+TapSession::Outcome TapSession::handle_round_item(const ChannelItem& item, LaneMerge& merge) {
+  if (item.type != ChunkHeader::kType &&
+      (item.type != SmallChunk::kType || item.bytes.size() != SmallChunk::kHeaderBytes)) {
+    return reject_item(item);
+  }
+  const auto header = decode<ChunkHeader>(item.bytes.get_bytes());
+  const ChunkInfo& chunk = header.chunk;
+  if (is_discarding_ && chunk.sequence > merge.get_next_sequence()) {
+    forget_input_records();
+    return Outcome::kHandled;
+  }
+  if (const std::string reason = merge.find_busy_reason(); !reason.empty()) {
+    return reply_busy(chunk.sequence, reason);
+  }
+  if (chunk.sequence == merge.get_next_sequence() && !store_input_records(chunk.sequence)) {
+    return wait_until_writable();
+  }
+  if (chunk.sequence != merge.get_next_sequence() || chunk.byte_count > 0 || chunk.is_quarantined ||
+      !merge.add_round(header)) {
+    return reject_invalid(fmt::format("the header of round {}, which ends at offset {}, is not valid after {} rounds",
+                                      chunk.sequence, chunk.offset, merge.get_next_sequence()));
+  }
+  is_discarding_ = false;
+  return Outcome::kHandled;
 }
 
 TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
@@ -398,10 +435,6 @@ TapSession::Outcome TapSession::add_small_chunk(Slice message, TimePoint arrival
 }
 
 std::optional<TapSession::Outcome> TapSession::check_chunk(const ChunkInfo& chunk) {
-  if (const uint16_t count = stream_->get_log().get_record().lanes.count; count != lane_count_) {
-    return reject_invalid(
-        fmt::format("the stream's open generation has {} lanes, and the tap has {}", count, lane_count_));
-  }
   stream_->abandon_chunk();
   const StreamPosition& position = stream_->get_log().get_appended_position();
   if (is_discarding_ && chunk.sequence > position.next_sequence) {
@@ -436,7 +469,7 @@ TapSession::Outcome TapSession::request_grant(const GrantRequest& request) {
   if (!check_rate_quota(chunk)) {
     return Outcome::kHandled;
   }
-  is_grant_requested_ = is_request_unanswered_ = true;
+  request_state_ = RequestState::kUnanswered;
   if (grant_->request(chunk, request.backlog_bytes)) {
     on_granted();
   }
@@ -454,14 +487,14 @@ bool TapSession::check_rate_quota(const ChunkInfo& chunk) {
 }
 
 void TapSession::on_granted() {
-  is_request_unanswered_ = false;
-  if (std::exchange(is_grant_requested_, false)) {
+  if (std::exchange(request_state_, RequestState::kNone) != RequestState::kNone) {
     channel_->reply(Grant{grant_->get_end_offset()});
   }
 }
 
 void TapSession::on_grant_late() {
-  if (is_request_unanswered_) {
+  if (request_state_ == RequestState::kUnanswered) {
+    request_state_ = RequestState::kAnsweredBusy;
     send_busy(stream_->get_log().get_appended_position().next_sequence, kOverloadReason,
               draw_delay(ingress_.get_context().loop, kMaxRequestInterval / 2, kMaxRequestInterval));
   }
@@ -469,14 +502,11 @@ void TapSession::on_grant_late() {
 
 TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload) {
   const ChunkInfo& chunk = header.chunk;
-  if (!grant_ && stream_->get_log().get_record().lanes.count == lane_count_) {
-    return add_round(header);
-  }
   ingress_.get_context().tracer->sample_chunk(stream_->get_log().get_id(), chunk, WaitQueue::kTap, arrival_time);
   if (const std::optional<Outcome> outcome = check_chunk(chunk)) {
     return *outcome;
   }
-  is_grant_requested_ = is_request_unanswered_ = false;
+  request_state_ = RequestState::kNone;
   const std::string_view reason = is_backup_stalled() ? "the ingress partition's backup does not answer"
                                                       : ingress_.get_log_admission().check_chunk(*stream_, chunk);
   if (!reason.empty()) {
@@ -525,28 +555,6 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   return Outcome::kHandled;
 }
 
-TapSession::Outcome TapSession::add_round(const ChunkHeader& header) {
-  LaneMerge& merge = *stream_->get_merge();
-  const ChunkInfo& chunk = header.chunk;
-  if (is_discarding_ && chunk.sequence > merge.get_next_sequence()) {
-    forget_input_records();
-    return Outcome::kHandled;
-  }
-  if (const std::string reason = merge.find_busy_reason(); !reason.empty()) {
-    return reply_busy(chunk.sequence, reason);
-  }
-  if (chunk.sequence == merge.get_next_sequence() && !store_input_records(chunk.sequence)) {
-    return wait_until_writable();
-  }
-  if (chunk.sequence != merge.get_next_sequence() || chunk.byte_count > 0 || chunk.is_quarantined ||
-      !merge.add_round(header)) {
-    return reject_invalid(fmt::format("the header of round {}, which ends at offset {}, is not valid after {} rounds",
-                                      chunk.sequence, chunk.offset, merge.get_next_sequence()));
-  }
-  is_discarding_ = false;
-  return Outcome::kHandled;
-}
-
 bool TapSession::store_input_records(uint64_t sequence) {
   StreamLog& log = stream_->get_log();
   bool may_have_written = false;
@@ -578,7 +586,7 @@ TapSession::Outcome TapSession::append_data(const Slice& data, TimePoint arrival
     ingress_.get_counters().discarded_bytes += data.size();
     return Outcome::kHandled;
   }
-  if (stream_->get_merge() != nullptr || data.size() > stream_->get_log().get_missing_bytes()) {
+  if (data.size() > stream_->get_log().get_missing_bytes()) {
     return reject_invalid("the data exceeds the byte_count of its chunk header");
   }
   if (!ingress_.may_write(*this, stream_->get_log().get_partition())) {
@@ -632,7 +640,7 @@ TapSession::Outcome TapSession::reply_busy(uint64_t sequence, std::string_view r
   if (grant_) {
     grant_->revoke(stream_->get_log().get_appended_position().byte_count);
   }
-  is_grant_requested_ = false;
+  request_state_ = RequestState::kNone;
   return send_busy(sequence, reason, ingress_.get_admission().draw_retry_delay());
 }
 
@@ -642,7 +650,6 @@ TapSession::Outcome TapSession::send_busy(uint64_t sequence, std::string_view re
       stream_ != nullptr && context.loop.get_time() - context.map.get_confirmation_time() < kIsolationTimeout &&
       !ingress_.get_log().is_follower_stalled(stream_->get_log().get_partition(), kIsolationTimeout);
   channel_->reply(Busy{sequence, static_cast<uint32_t>(retry_delay / 1ms), std::string(reason), is_primary_confirmed});
-  is_request_unanswered_ = false;
   ++ingress_.get_counters().busy_reply_count;
   ++tenant_->busy_reply_count;
   tenant_->quota_reply_count += reason == kTenantQuotaReason ? 1 : 0;
@@ -701,6 +708,10 @@ TapSession::Outcome TapSession::wait_until_writable() {
   }
   ingress_.retry_when_writable(*this);
   return Outcome::kWaiting;
+}
+
+TapSession::Outcome TapSession::reject_item(const ChannelItem& item) {
+  return reject_invalid(fmt::format("tap message of type {} is unknown or out of order", item.type));
 }
 
 TapSession::Outcome TapSession::reject(Cause cause, const std::string& message) {

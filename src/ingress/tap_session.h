@@ -16,6 +16,7 @@ namespace eagerpipe {
 
 class Ingress;
 class IngressStream;
+class LaneMerge;
 class StreamLog;
 
 /// One channel from a tap: validates what it sends, passes it to the stream, and replies.
@@ -44,6 +45,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
 
  private:
   enum class Outcome : uint8_t { kHandled, kWaiting, kDestroyed };
+  /// Of the tap's GrantRequest for the next chunk, until that has its Grant.
+  enum class RequestState : uint8_t { kNone, kUnanswered, kAnsweredBusy };
 
   void prefetch_for_input(size_t depth) const override;
   void on_readable() override;
@@ -52,6 +55,9 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   void on_grant_late() override;
 
   Outcome handle_item(const ChannelItem& item);
+  Outcome handle_chunk_item(const ChannelItem& item);
+  /// A stream that is the merge of lanes gets only the header of each round, so it needs no grant.
+  Outcome handle_round_item(const ChannelItem& item, LaneMerge& merge);
   Outcome open_stream(const OpenStream& request);
   /// Returns false, and waits, until this shard is known to have led the partition since the current request arrived.
   bool prove_leadership(PartitionId partition);
@@ -68,8 +74,6 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   bool check_rate_quota(const ChunkInfo& chunk);
   /// `payload` is all of the chunk's bytes, or empty if they follow.
   Outcome begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload = {});
-  /// Takes the header of a merged stream's round.
-  Outcome add_round(const ChunkHeader& header);
   /// Logs what the tap has said about the input of chunk `sequence`. Returns false if the chunk must wait for the log.
   bool store_input_records(uint64_t sequence);
   void forget_input_records();
@@ -88,6 +92,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   bool is_delayed_by_failover() const;
   /// Waiting chunks would take the memory that the streams of healthy partitions need (I3).
   bool is_backup_stalled() const;
+  Outcome reject_item(const ChannelItem& item);
   Outcome reject(StreamRefused::Cause cause, const std::string& message);
   Outcome reject_invalid(const std::string& message) { return reject(StreamRefused::Cause::kInvalidRequest, message); }
 
@@ -102,10 +107,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   std::optional<TenantLimiter::Claim> quota_claim_;
   /// It is set once the stream is open, unless its chunks come from lanes.
   std::optional<StreamGrant> grant_;
-  /// The tap has sent GrantRequest for the next chunk, and has had no Grant for it.
-  bool is_grant_requested_ = false;
-  /// That request has had no reply.
-  bool is_request_unanswered_ = false;
+  RequestState request_state_ = RequestState::kNone;
   bool is_opened_ = false;
   bool is_exclusive_ = false;
   bool accepts_redirects_ = false;
