@@ -57,7 +57,7 @@ Whatever ingress accepts must be able to finish, so it refuses input before spac
 | Streams with large state, except one at a time | The log is mostly full. Only more input ends a stream and frees its checkpoint, so they would otherwise wait for each other. |
 
 Above 83% of the capacity, that stream grows only while no larger one has grown on one of its holders in the last 2 s. It stops at 120%, or at 126% if it retains over an eighth. `eagerpipe status` names the tenants whose state fills the log.
-Each stream may still have one chunk in flight: up to 126% if its tenant retains under 1/32 of the capacity, and up to 123% if the chunk is
+Each stream may still have one chunk in flight: up to 126% if its tenant has grown by under 1/32 of the capacity since the log had space, and had under a third of it then, and up to 123% if the chunk is
 empty, which lets flows time out.
 
 Within a tenant, freed space goes first to the streams that have waited longest, and no backlog takes the state reserve from them.

@@ -30,6 +30,8 @@ struct TenantUsage {
   /// The sums of IngressStream::get_backlog_bytes and of StreamLog::get_retained_bytes.
   uint64_t backlog_bytes = 0;
   uint64_t retained_bytes = 0;
+  /// Its stage state when the log last had space for one of its chunks. A full log lets it continue at that level.
+  uint64_t reserved_state_bytes = 0;
   /// The backlogs that its taps have announced for the streams in the GrantQueue.
   uint64_t requested_bytes = 0;
   /// The admitted bytes per second.

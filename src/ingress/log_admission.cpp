@@ -287,7 +287,7 @@ std::string_view LogAdmission::check_retained_bytes(IngressStream& stream, uint6
   const uint64_t reserve_bytes = get_state_reserve_bytes(log_);
   const uint64_t retained_bytes = log.get_retained_bytes();
   const LogUsage usage = log_.get_usage(log.get_partition());
-  const TenantUsage& tenant = stream.get_tenant_usage();
+  TenantUsage& tenant = stream.get_tenant_usage();
   const double share_bytes = static_cast<double>(kTenantBytesPerFreeByte * get_free_bytes(usage)) *
                              compute_share_factor(stream, context_.loop.get_time());
   const bool exceeds_tenant_share = tenant.backlog_bytes > usage.capacity_bytes / kCapacityPerNegligibleBacklog &&
@@ -296,6 +296,8 @@ std::string_view LogAdmission::check_retained_bytes(IngressStream& stream, uint6
                                          std::min(kFreeBytesPerRetainedByte * retained_bytes, reserve_bytes));
   if (!exceeds_tenant_share && log_.has_space(log.get_partition(), needed_bytes)) {
     release_reserve(log.get_id());
+    // A tenant that fills the log itself must leave the space above the capacity to the user of the state reserve.
+    tenant.reserved_state_bytes = get_state_bytes(tenant) <= reserve_bytes ? get_state_bytes(tenant) : 0;
     return {};
   }
   if (may_exceed_capacity(stream, chunk_bytes)) {
@@ -326,13 +328,15 @@ bool LogAdmission::is_negligible(uint64_t byte_count) const {
   return byte_count <= log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
 }
 
-/// Another tenant's state must not stop a tenant that has little, nor the empty chunks that let flows time out.
+/// Another tenant's state must not stop a tenant whose own has not grown since the log had space, nor the empty chunks
+/// that let flows time out.
 bool LogAdmission::may_exceed_capacity(const IngressStream& stream, uint64_t chunk_bytes) const {
   if (stream.has_pending_chunk() || stream.get_routes().is_waiting_for_sink()) {
     return false;
   }
   const LogUsage usage = log_.get_usage(stream.get_log().get_partition());
-  return (is_negligible(stream.get_tenant_usage().retained_bytes) &&
+  const TenantUsage& tenant = stream.get_tenant_usage();
+  return (is_negligible(tenant.retained_bytes - std::min(tenant.retained_bytes, tenant.reserved_state_bytes)) &&
           !usage.exceeds_percent(kMaxSmallTenantUsePercent, chunk_bytes)) ||
          (chunk_bytes == 0 && !usage.exceeds_percent(kMaxEmptyChunkUsePercent));
 }

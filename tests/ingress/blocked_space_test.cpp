@@ -1,6 +1,4 @@
 // Log space that only a consumer, a tap or an operator can free is bounded, in virtual time.
-#include <gtest/gtest-spi.h>
-
 #include "tests/ingress/ingress_fixture.h"
 
 namespace eagerpipe::sim {
@@ -188,7 +186,6 @@ TEST_F(BlockedSpaceTest, SmallStreamsOfMediumTenantsLeaveTheReserve) {
   EXPECT_TRUE(poll_until([&] { return history_->is_complete(true); }, 300s));
 }
 
-// A known issue: only a tenant that retains very little passes.
 TEST_F(BlockedSpaceTest, StateOfOpenStreamsLeavesAnotherTenantItsShare) {
   const auto snapshot_bytes = static_cast<uint32_t>(schedule_.shard_log_limit_bytes / 24);
   schedule_.stages = {{.snapshot_bytes = snapshot_bytes, .has_growing_snapshot = true}};
@@ -202,7 +199,7 @@ TEST_F(BlockedSpaceTest, StateOfOpenStreamsLeavesAnotherTenantItsShare) {
   const nlohmann::json tenants = get_holder(kIngressRole, 0).get_shard_statuses()[0]["role"]["limited_tenants"];
   ASSERT_EQ(tenants.size(), 1);
   EXPECT_EQ(tenants[0]["tenant"], "other");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(history_->is_complete(false)), "is_complete");
+  EXPECT_TRUE(history_->is_complete(false));
 }
 
 TEST_F(BlockedSpaceTest, StalledChunksThatFillTheLogAreAbandoned) {

@@ -69,6 +69,26 @@ TEST_P(GrowingStreamsTest, DoNotShareTheLastSpaceOfAHolder) {
 
 INSTANTIATE_TEST_SUITE_P(Offsets, GrowingStreamsTest, testing::Values(0, 50));
 
+/// The parameters are the size of a chunk in percent of the state, and the chunks per stream.
+class ConstantStateTest : public ScriptedClusterTest, public testing::WithParamInterface<std::tuple<int, int>> {};
+
+// A log that is half full discards a checkpoint that frees less than twice its size.
+TEST_P(ConstantStateTest, StreamsFinishAlthoughTheirChunksExceedTheLog) {
+  constexpr uint32_t kSnapshotBytes = 150'000;
+  const auto [chunk_percent, chunk_count] = GetParam();
+  schedule_.stages = {{.snapshot_bytes = kSnapshotBytes}};
+  // Every stream has a first chunk before any has a second. Their state takes 86% of the log's capacity.
+  for (int index = 0; index < 28; ++index) {
+    add_stream(chunk_count, kSnapshotBytes * chunk_percent / 100, 20s, index * 500ms);
+  }
+  start_cluster();
+  cluster_->start_load();
+  EXPECT_TRUE(wait_for_all_results(chunk_count * 20s + 80s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, ConstantStateTest,
+                         testing::Values(std::tuple(210, 2), std::tuple(190, 2), std::tuple(20, 12)));
+
 TEST_F(LogSpaceTest, StreamsOfATenantTakeTurnsAtAFullLog) {
   schedule_.stages = {{.cost_ns_per_byte = 200}};
   for (int index = 0; index < 30; ++index) {

@@ -1,4 +1,4 @@
-# Discarded checkpoints keep an ingress log full although the state would fit (open)
+# Discarded checkpoints keep an ingress log full although the state would fit
 
 **Found by** a model developer, with simulator seed 80045764, one of 100,000 new schedules. It was not reproduced with real processes.
 
@@ -12,6 +12,9 @@ It is a variant of [PC2](pc2-state-of-one-tenant-fills-log.md) with less state. 
 **Failed attempt.** Storing every checkpoint that is no larger than what it frees. The seed and the test's streams then finish, and 1,000 `large_checkpoints` schedules pass, in 7% more
 virtual time. But `GrowingStreamsTest.DoNotShareTheLastSpaceOfAHolder/1` fails, so it was undone. That failure was not traced.
 
-**Not tried.** Storing such a checkpoint only above the capacity, or only for a stream that has been refused for seconds. PC2's remedies, `stream close` and a larger `log.limit_bytes`, were not run on this case.
+**Fix.** A first chunk now needs a log below its capacity, which leaves the reserve's user the space for a second. The expected failure that remained could never pass: its input took
+220 s, and its timeout was 120 s. With enough time it passes, as do 30 other loads with chunks of 60 to 190% of the state.
 
-**Test.** `FullLogKnownIssue.ChunksOfUnderTwiceTheStateFinish`, expected to fail. `ChunksOfOverTwiceTheStateFinish` is its control.
+**Rejected.** Storing such a checkpoint above the capacity. Of 27 loads with growing state, 9 then never finished, against none. With a saving of at least 10% required, 1 did not.
+
+**Test.** `ConstantStateTest`.
