@@ -466,6 +466,7 @@ void TapStream::handle_opened(const StreamOpened& opened) {
   request_.generation = opened.generation;
   has_been_redirected_ = false;
   grant_end_offset_ = opened.grant_end_offset;
+  announced_offset_ = 0;
   state_ = State::kSending;
   is_status_sent_ = false;
   status_time_ = opened.accepts_status ? client_.loop_.get_time() : TimePoint::max();
@@ -656,7 +657,14 @@ void TapStream::start_chunk() {
 
 bool TapStream::try_begin_transfer() {
   const ChunkInfo& chunk = header_->chunk;
+  const uint64_t end_offset = chunk.offset + chunk.byte_count;
+  const uint64_t ready_offset = std::max(handler_.get_ready_offset(), end_offset);
   if (chunk.byte_count == 0 || chunk.offset < grant_end_offset_) {
+    // Chunks that follow each other's acceptance look paced, so ingress sees a backlog only if it is announced.
+    if (ready_offset > end_offset && end_offset >= announced_offset_ && grant_end_offset_ != kUnlimitedGrant) {
+      announced_offset_ = ready_offset;
+      channel_->send(GrantRequest{chunk, ready_offset - chunk.offset});
+    }
     if (!client_.settings_.has_transfer_window || max_bytes_per_s_ > 0) {
       return true;
     }
@@ -664,7 +672,7 @@ bool TapStream::try_begin_transfer() {
     return window_->try_start(*this, chunk.byte_count);
   }
   if (!std::exchange(is_grant_requested_, true)) {
-    const uint64_t ready_offset = std::max(handler_.get_ready_offset(), chunk.offset + chunk.byte_count);
+    announced_offset_ = ready_offset;
     channel_->send(GrantRequest{chunk, ready_offset - chunk.offset});
     if (!timer_.is_active()) {
       restart_reply_timeout();

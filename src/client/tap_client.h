@@ -279,6 +279,8 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   std::optional<ChunkHeader> header_;
   /// Chunks may start below this offset.
   uint64_t grant_end_offset_ = 0;
+  /// The end of the backlog in the latest GrantRequest.
+  uint64_t announced_offset_ = 0;
   /// The reply to a GrantRequest for that chunk is due.
   bool is_grant_requested_ = false;
   /// The stream's last chunk, once it was started.

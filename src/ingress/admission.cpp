@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kUpdateInterval = 100ms;
 /// A shorter shortage is a burst, as when many streams open. The streams of this time before a shortage are new.
 constexpr Duration kMaxBurstTime = 4s;
-/// A long queue starts a limit this soon only if that helps established streams, or if the shard is starved.
+/// A long queue starts a limit this soon only if that helps established streams, or if the shard is short of CPU.
 constexpr Duration kMaxHarmfulBurstTime = 600ms;
 /// A shortage ends after this time without its signs.
 constexpr Duration kShortageLifetime = 1s;
@@ -33,6 +33,8 @@ constexpr Duration kMaxQueueDelay = 300ms;
 constexpr double kLongQueueBytes = 1e6;
 /// The time constant with which the log's base delay rises, and the peak rate falls.
 constexpr Duration kEstimateLifetime = 30s;
+/// A less busy shard has the CPU time to read all its input from the log, and its queues are those of ports or disks.
+constexpr double kBusyUtilization = 0.5;
 /// A thread that waits for a processor looks idle, but its timers are this late.
 constexpr Duration kStarvedLateness = 200ms;
 
@@ -42,6 +44,8 @@ constexpr int kThresholdPerTarget = 4;
 /// The window starts with the bytes of this time, because earlier grants still keep the shard busy.
 constexpr Duration kInitialWindowTime = 30ms;
 constexpr double kMinWindowBytes = 64U << 10;
+/// While a queue stands, the window approaches the forward cache's size divided by this, so no chunk is read back.
+constexpr double kCachePerWindow = 2;
 /// The window's change per update.
 constexpr double kWindowFactor = 1.15;
 /// The window narrows only while the shard admits this fraction of its peak rate, so a delay that does not come from
@@ -139,13 +143,13 @@ void Admission::record_chunk(IngressStream& stream, const ChunkInfo& chunk, bool
   if (!is_ingress_short() && !stream.get_result_window().is_active(now)) {
     stream.get_rate().record_header(chunk.sequence, is_queued);
   }
+  recovery_time_ = stream.is_recovering() ? now : recovery_time_;
   const Duration delay = stream.get_backlog_age();
   if (delay <= kMaxExcessDelay || !is_enabled_) {
     return;
   }
-  // While a node is down and just afterwards, catch-up and repair cause short backlogs, which yielding would prolong.
-  const bool is_overdue = delay > kMaxResultDelay || !is_recent(failure_time_, kMaxBurstTime);
-  if (is_overdue && !stream.is_recovering() && is_delay_unusual(stream)) {
+  // A backlog that replays explain is no evidence against the new streams.
+  if (!is_recent(recovery_time_, kMaxBurstTime) && is_delay_unusual(stream)) {
     overdue_result_time_ = now;
   }
   const bool is_excess = !stream.is_recovering() && !is_established(stream, chunk.byte_count);
@@ -192,7 +196,7 @@ void Admission::run_maintenance(Duration next_delay) {
     StreamGrant& grant = silent_waiters_.front();
     silent_waiters_.pop_front();
     // A stream that its ResultWindow holds back has no late results any more.
-    downstream_shortage_time_ = grant.is_waiting() ? downstream_shortage_time_ : now;
+    downstream_shortage_time_ = grant.is_held_by_result_window() ? now : downstream_shortage_time_;
     grant.handler_.on_grant_late();
   }
 }
@@ -202,10 +206,13 @@ void Admission::update_ingress_shortage(Duration timer_lateness) {
   const Duration log_delay = measure_log_queue_delay();
   const Duration threshold = compute_delay_threshold();
   const bool is_starved = timer_lateness > kStarvedLateness;
+  // Reading chunks back from the log costs CPU time, so a busy shard that falls behind would not recover by itself.
+  const bool is_reading_back =
+      cache_overflow_time_ > update_time_ && context_.loop.measure_utilization() > kBusyUtilization;
   // Bulk transfers always keep the log's queue full, which is a shortage only if it delays a paced stream.
   const bool has_paced_traffic = is_recent(paced_chunk_time_, kMaxBurstTime);
-  const bool is_queue_long =
-      is_starved || context_.transport.is_saturated() || (has_paced_traffic && log_delay > threshold);
+  const bool is_queue_long = is_starved || is_reading_back || context_.transport.is_saturated() ||
+                             (has_paced_traffic && log_delay > threshold);
   // Flow control can keep the queue of saturated slow ports short, and the rest of it is at the taps.
   const bool has_tap_queue =
       has_paced_traffic && log_delay > kMinQueueDelay && is_recent(queued_chunk_time_, kShortageLifetime);
@@ -215,16 +222,15 @@ void Admission::update_ingress_shortage(Duration timer_lateness) {
 
   const double rate = admitted_rate_.get_rate(now);
   mean_rate_ = std::lerp(mean_rate_, rate, kMeanRateWeight);
-  const bool has_established_traffic = is_recent(established_chunk_time_, kMaxBurstTime);
-  const bool is_harmful =
-      (has_established_traffic || is_starved) && has_lasted(long_queue_start_time_, kMaxHarmfulBurstTime);
+  const bool is_harmful = (is_recent(established_chunk_time_, kMaxBurstTime) || is_starved || is_reading_back) &&
+                          has_lasted(long_queue_start_time_, kMaxHarmfulBurstTime);
   if (!is_recent(ingress_shortage_time_, kShortageLifetime)) {
     window_bytes_.reset();
   } else if (is_ingress_short() && is_starved) {
     // Its delay is the wait for a processor, which a narrow window would only add to each turn.
     window_bytes_ = std::max(rate * to_seconds(GrantQueue::kChargePeriod), kMinWindowBytes);
   } else if (is_ingress_short()) {
-    resize_window(is_queue_long || (has_established_traffic && log_delay > threshold / kThresholdPerTarget));
+    resize_window(is_queue_long, is_queue_long || log_delay > threshold / kThresholdPerTarget);
   } else if ((is_harmful || has_lasted(queue_start_time_, kMaxBurstTime)) &&
              is_recent(contention_time_, kMaxBurstTime)) {
     peak_rate_ = 0;
@@ -233,14 +239,24 @@ void Admission::update_ingress_shortage(Duration timer_lateness) {
   queue_.set_window(window_bytes_ ? static_cast<uint64_t>(*window_bytes_) : UINT64_MAX, rate);
 }
 
-void Admission::resize_window(bool is_above_target) {
+void Admission::resize_window(bool is_queue_long, bool is_above_target) {
   const double rate = admitted_rate_.get_rate(context_.loop.get_time());
-  peak_rate_ = std::max(mean_rate_, peak_rate_ / (1 + 1.0 * kUpdateInterval / kEstimateLifetime));
+  const bool is_busy = context_.loop.measure_utilization() > kBusyUtilization;
+  // On a busy shard, short delays are those of its batching. A narrow window would only make the batches smaller.
+  const bool delays_established = is_recent(established_chunk_time_, kMaxBurstTime) && !is_busy && is_above_target;
+  const bool is_catching_up = is_recent(catch_up_time_, 2 * kUpdateInterval) && !is_busy;
+  // A rate that a catch-up has lowered says nothing about the capacity.
+  const double decay = is_catching_up ? 0 : 1.0 * kUpdateInterval / kEstimateLifetime;
+  peak_rate_ = std::max(mean_rate_, peak_rate_ / (1 + decay));
+  const auto cached_bytes = static_cast<double>(context_.pool.get_used_bytes(Reserve::kForward));
+  const double target_bytes = static_cast<double>(context_.pool.get_share_bytes(Reserve::kForward)) / kCachePerWindow;
   double bytes = window_bytes_.value_or(0);
-  if (is_recent(catch_up_time_, 2 * kUpdateInterval) && rate > kMinCatchUpRateFraction * peak_rate_) {
+  if (is_catching_up && rate > kMinCatchUpRateFraction * peak_rate_) {
     bytes /= kWindowFactor * kWindowFactor;
-  } else if (is_above_target && rate > kMinRateFraction * peak_rate_) {
+  } else if (delays_established && rate > kMinRateFraction * peak_rate_) {
     bytes /= kWindowFactor;
+  } else if (is_queue_long || cached_bytes > target_bytes) {
+    bytes = std::clamp(target_bytes, bytes / kWindowFactor, bytes * kWindowFactor);
   } else if (!queue_.empty()) {
     bytes *= kWindowFactor;
   }
@@ -277,11 +293,9 @@ void Admission::update_new_streams() {
   if (has_lasted(headroom_start_time_, kMaxBurstTime)) {
     headroom_end_time_s_ = std::max(headroom_end_time_s_, old_stream_time_s);
   }
-  const bool has_failed_node = std::ranges::count(context_.map.get().nodes, NodeState::kDown, &NodeInfo::state) > 0;
-  failure_time_ = has_failed_node ? context_.loop.get_time() : failure_time_;
   if (!queue_start_time_ && !is_capacity_short() && stage.utilization <= kSaturatedUtilization) {
     established_end_time_s_ = old_stream_time_s;
-  } else if (has_failed_node) {
+  } else if (is_recent(recovery_time_, kMaxBurstTime)) {
     // The streams that opened without headroom for this failure yield, so that the others keep their throughput (P3).
     established_end_time_s_ = std::min(established_end_time_s_, headroom_end_time_s_);
   }

@@ -56,6 +56,8 @@ class Admission {
   void record_chunk(IngressStream& stream, const ChunkInfo& chunk, bool is_queued);
   /// An established stream has a backlog at its tap.
   void record_catch_up() { catch_up_time_ = context_.loop.get_time(); }
+  /// The forward cache is full, so the route of a live stream will have to read its chunk from the log.
+  void record_cache_overflow() { cache_overflow_time_ = context_.loop.get_time(); }
   /// `byte_count` more bytes of `stream` have their results.
   void record_results(IngressStream& stream, uint64_t byte_count);
   /// Called by a timer, which is next due in `next_delay`.
@@ -76,7 +78,7 @@ class Admission {
   Duration compute_delay_threshold() const;
   Duration measure_log_queue_delay();
   void update_ingress_shortage(Duration timer_lateness);
-  void resize_window(bool is_above_target);
+  void resize_window(bool is_queue_long, bool is_above_target);
   void update_downstream_shortage();
   void update_new_streams();
 
@@ -110,14 +112,15 @@ class Admission {
   EventTime paced_chunk_time_;
   EventTime established_chunk_time_;
   EventTime catch_up_time_;
+  EventTime cache_overflow_time_;
   /// The stream of the latest chunk, and when that last changed. A limit on the only sender would help no other stream.
   uint64_t last_stream_id_ = 0;
   EventTime contention_time_;
 
   /// The latest chunk of a paced stream whose result was overdue, also from a failure that is not yet detected.
   EventTime overdue_result_time_;
-  /// When the map last showed a node as down.
-  EventTime failure_time_;
+  /// The latest chunk of a stream that recovers from a failure.
+  EventTime recovery_time_;
   /// The latest late result of a paced stream, and that stream.
   EventTime late_result_time_;
   uint64_t late_stream_id_ = 0;

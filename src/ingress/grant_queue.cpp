@@ -26,8 +26,8 @@ void GrantQueue::Waiter::stop_waiting() {
   }
 }
 
-void GrantQueue::Waiter::limit_charge(uint64_t unaccepted_bytes) {
-  const uint64_t released_bytes = charged_bytes_ - std::min(charged_bytes_, unaccepted_bytes);
+void GrantQueue::Waiter::limit_charge(uint64_t pending_bytes) {
+  const uint64_t released_bytes = charged_bytes_ - std::min(charged_bytes_, pending_bytes);
   charged_bytes_ -= released_bytes;
   if (charge_period_ + 1 >= queue_.charge_period_) {
     queue_.charged_bytes_[charge_period_ % 2] -= released_bytes;

@@ -16,7 +16,7 @@ using ArrivalList = boost::intrusive::list<T, boost::intrusive::base_hook<WaitLi
                                            boost::intrusive::constant_time_size<false>>;
 
 /// Shares an ingress shard that lacks capacity among the streams that wait for a grant. A window bounds the bytes that
-/// are granted and not yet accepted, and each acceptance releases the next grant, so the shard never idles while a
+/// are granted and have no result, and each result releases the next grant, so the shard never idles while a
 /// stream waits. Tenants get equal shares, and a tenant's streams get shares in proportion to their backlogs.
 class GrantQueue {
   struct ArrivalTag;
@@ -46,8 +46,8 @@ class GrantQueue {
 
     bool is_waiting() const { return WaitListHook<ArrivalTag>::is_linked(); }
     void stop_waiting();
-    /// Returns its part of the window beyond `unaccepted_bytes`.
-    void limit_charge(uint64_t unaccepted_bytes);
+    /// Returns its part of the window beyond `pending_bytes`.
+    void limit_charge(uint64_t pending_bytes);
     uint64_t get_charged_bytes() const { return charged_bytes_; }
 
    private:
@@ -83,7 +83,7 @@ class GrantQueue {
 
   uint64_t window_bytes_ = UINT64_MAX;
   double byte_rate_ = 0;
-  /// The unaccepted bytes of the current period and of the previous one, at the period's number modulo 2.
+  /// The pending bytes of the current period and of the previous one, at the period's number modulo 2.
   std::array<uint64_t, 2> charged_bytes_{};
   uint64_t charge_period_ = 0;
   TimePoint charge_period_end_time_;

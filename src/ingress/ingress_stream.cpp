@@ -358,6 +358,10 @@ void IngressStream::forward_bytes(uint64_t offset, const Slice& bytes) {
   }
   if (cache_.get_byte_count() > 0 && (pool.get_available_bytes(Reserve::kForward) == 0 ||
                                       cache_.get_byte_count() > pool.get_share_bytes(Reserve::kForward) / 3)) {
+    if (pool.get_available_bytes(Reserve::kForward) == 0 && !is_recovering_ && tap_ != nullptr &&
+        !tap_->is_stored_input()) {
+      ingress_.get_admission().record_cache_overflow();
+    }
     cache_.drop_newest();
   }
 }
@@ -402,7 +406,7 @@ void IngressStream::set_result_count(uint64_t result_count) {
   if (merge_ != nullptr) {
     merge_->schedule_work();
   }
-  if (result_window_.is_active(result_time_) && tap_ != nullptr) {
+  if (tap_ != nullptr) {
     tap_->handle_result();
   }
 }

@@ -11,17 +11,15 @@ namespace {
 /// A stream may send what it sends in this time without asking, and at least the second value.
 constexpr Duration kStandingTime = 500ms;
 constexpr uint64_t kMinStandingBytes = 16U << 10;
+/// A stream that keeps up within this lag stays established, however long that lasts.
+constexpr Duration kMaxHarmlessLag = 1s;
 /// Bounds a tap's claim, so that the sum over a tenant's streams cannot overflow.
 constexpr uint64_t kMaxBacklogBytes = uint64_t{1} << 36;
 
 }  // namespace
 
 StreamGrant::StreamGrant(Admission& admission, IngressStream& stream, Handler& handler)
-    : Waiter(admission.get_queue()),
-      admission_(admission),
-      stream_(stream),
-      handler_(handler),
-      paced_time_(stream.get_context().loop.get_time()) {
+    : Waiter(admission.get_queue()), admission_(admission), stream_(stream), handler_(handler) {
   end_offset_ = stream.get_log().get_appended_position().byte_count;
   if (!must_queue(0)) {
     extend(end_offset_, compute_standing_bytes());
@@ -30,13 +28,16 @@ StreamGrant::StreamGrant(Admission& admission, IngressStream& stream, Handler& h
 
 bool StreamGrant::request(const ChunkInfo& chunk, uint64_t backlog_bytes) {
   const TimePoint now = stream_.get_context().loop.get_time();
+  backlog_bytes = std::clamp<uint64_t>(backlog_bytes, chunk.byte_count, kMaxBacklogBytes);
+  backlog_end_offset_ = chunk.offset + backlog_bytes;
+  if (backlog_bytes > chunk.byte_count) {
+    record_backlog(backlog_bytes - chunk.byte_count);
+  }
   if (covers(chunk) || is_waiting()) {
     return covers(chunk);
   }
-  request_ = {chunk.byte_count, std::clamp<uint64_t>(backlog_bytes, chunk.byte_count, kMaxBacklogBytes),
-              &stream_.get_tenant_usage().requested_bytes};
+  request_ = {chunk.byte_count, backlog_bytes, &stream_.get_tenant_usage().requested_bytes};
   request_offset_ = chunk.offset;
-  backlog_end_offset_ = chunk.offset + request_.backlog_bytes;
   is_in_request_ = true;
   const bool is_granted = try_grant();
   is_in_request_ = false;
@@ -47,15 +48,24 @@ bool StreamGrant::request(const ChunkInfo& chunk, uint64_t backlog_bytes) {
   return is_granted;
 }
 
+void StreamGrant::record_backlog(uint64_t byte_count) {
+  const TimePoint now = stream_.get_context().loop.get_time();
+  const double lag_s = static_cast<double>(byte_count) / (stream_.get_rate().get_established_rate() + 1);
+  const Duration lag = from_seconds(std::min(lag_s, to_seconds(Admission::kMaxEstablishedDelay)));
+  backlog_start_time_ = std::clamp(backlog_start_time_.value_or(now),
+                                   lag < kMaxHarmlessLag ? now - kMaxHarmlessLag : TimePoint::min(), now - lag);
+}
+
 bool StreamGrant::try_grant() {
   const TimePoint now = stream_.get_context().loop.get_time();
-  if (request_offset_ >= get_result_window_end()) {
+  if (is_held_by_result_window()) {
     stream_.get_result_window().activate(now);
-  } else if (must_queue(request_.chunk_bytes)) {
+  } else if (!must_queue(request_.chunk_bytes)) {
+    on_turn(compute_standing_bytes());
+  } else if (get_charged_bytes() == 0) {
+    // A stream whose route is slow thus holds at most one turn of the window.
     admission_.get_queue().push(*this, request_, now);
     admission_.get_queue().serve_waiters(now);
-  } else {
-    on_turn(compute_standing_bytes());
   }
   return request_.chunk_bytes == 0;
 }
@@ -82,18 +92,18 @@ bool StreamGrant::renew(const ChunkInfo& chunk) {
   const uint64_t chunk_end_offset = chunk.offset + chunk.byte_count;
   const bool is_queued = chunk.sequence > stream_.get_log().get_accepted_position().next_sequence ||
                          chunk_end_offset < backlog_end_offset_;
-  paced_time_ = is_queued ? paced_time_ : now;
+  backlog_start_time_ = is_queued ? std::optional(backlog_start_time_.value_or(now)) : std::nullopt;
   admission_.record_chunk(stream_, chunk, is_queued);
   const bool is_excess = must_queue(chunk.byte_count);
   if (!is_excess) {
     extend(chunk_end_offset, compute_standing_bytes());
-    if (now - paced_time_ > kStandingTime) {
+    if (now - backlog_start_time_.value_or(now) > kStandingTime) {
       admission_.record_catch_up();
     }
   }
   // This follows the grant, so a stream whose chunks are rare gets only one ahead.
   byte_rate_.add(chunk.byte_count, now);
-  // The charge lasts until this chunk is accepted.
+  // The charge lasts until this chunk has its result.
   end_offset_ = std::max(end_offset_, chunk_end_offset);
   return is_excess;
 }
@@ -112,21 +122,24 @@ void StreamGrant::extend(uint64_t offset, uint64_t byte_count) {
 void StreamGrant::revoke(uint64_t offset) {
   end_offset_ = revoked_offset_ = offset;
   end_request();
-  handle_commit();
+  handle_result();
 }
 
-void StreamGrant::handle_commit() {
-  if (get_charged_bytes() > 0) {
-    const uint64_t accepted_bytes = stream_.get_log().get_accepted_position().byte_count;
-    limit_charge(end_offset_ - std::min(end_offset_, accepted_bytes));
+void StreamGrant::handle_result() {
+  const bool is_charged = get_charged_bytes() > 0;
+  if (is_charged) {
+    limit_charge(end_offset_ - std::min(end_offset_, get_result_offset()));
+  }
+  if (request_.chunk_bytes > 0 && !is_waiting()) {
+    try_grant();
+  }
+  if (is_charged) {
     admission_.get_queue().serve_waiters(stream_.get_context().loop.get_time());
   }
 }
 
-void StreamGrant::handle_result() {
-  if (request_.chunk_bytes > 0 && !is_waiting()) {
-    try_grant();
-  }
+uint64_t StreamGrant::get_result_offset() const {
+  return stream_.get_log().get_appended_position().byte_count - stream_.get_backlog_bytes();
 }
 
 uint64_t StreamGrant::compute_standing_bytes() const {
@@ -138,17 +151,15 @@ bool StreamGrant::must_queue(uint64_t byte_count) const {
   if (!admission_.is_ingress_short()) {
     return false;
   }
-  const bool has_lasting_backlog =
-      stream_.get_rate().get_arrival_time() - paced_time_ > Admission::kMaxEstablishedDelay;
-  return has_lasting_backlog || !admission_.is_established(stream_, byte_count);
+  const TimePoint now = stream_.get_context().loop.get_time();
+  return now - backlog_start_time_.value_or(now) >= Admission::kMaxEstablishedDelay ||
+         !admission_.is_established(stream_, byte_count);
 }
 
 uint64_t StreamGrant::get_result_window_end() const {
   const TimePoint now = stream_.get_context().loop.get_time();
   const ResultWindow& window = stream_.get_result_window();
-  return window.is_active(now) ? stream_.get_log().get_appended_position().byte_count - stream_.get_backlog_bytes() +
-                                     window.get_bytes(now)
-                               : UINT64_MAX;
+  return window.is_active(now) ? get_result_offset() + window.get_bytes(now) : UINT64_MAX;
 }
 
 }  // namespace eagerpipe

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/rate_meter.h"
 #include "eagerpipe/stream.h"
@@ -34,12 +35,12 @@ class StreamGrant final : public WaitListHook<SilentWaitTag>, GrantQueue::Waiter
   uint64_t get_end_offset() const { return end_offset_; }
   bool covers(const ChunkInfo& chunk) const { return chunk.byte_count == 0 || chunk.offset < end_offset_; }
   /// Asks for `chunk`, which is the next. `backlog_bytes` includes it. If this returns false, on_granted follows.
+  /// For a covered chunk, the request only announces the backlog.
   bool request(const ChunkInfo& chunk, uint64_t backlog_bytes);
   /// Precedes the admission of a covered chunk. Returns true if the chunk yields to other streams at ingress.
   bool renew(const ChunkInfo& chunk);
   /// The chunk at `offset` is refused for another reason than load. This also ends a request.
   void revoke(uint64_t offset);
-  void handle_commit();
   void handle_result();
 
  private:
@@ -47,13 +48,17 @@ class StreamGrant final : public WaitListHook<SilentWaitTag>, GrantQueue::Waiter
 
   void on_turn(uint64_t byte_count) override;
 
+  /// The tap has `byte_count` bytes ready behind its next chunk.
+  void record_backlog(uint64_t byte_count);
   /// Returns whether the request is granted, and otherwise arranges its wait.
   bool try_grant();
   void end_request();
+  bool is_held_by_result_window() const { return request_offset_ >= get_result_window_end(); }
   uint64_t compute_standing_bytes() const;
   bool must_queue(uint64_t byte_count) const;
   /// Grants the chunks that start less than `byte_count` after `offset`, within the ResultWindow.
   void extend(uint64_t offset, uint64_t byte_count);
+  uint64_t get_result_offset() const;
   uint64_t get_result_window_end() const;
 
   Admission& admission_;
@@ -70,8 +75,9 @@ class StreamGrant final : public WaitListHook<SilentWaitTag>, GrantQueue::Waiter
   bool is_in_request_ = false;
   /// Of the latest request.
   uint64_t backlog_end_offset_ = 0;
-  /// When a chunk last arrived that showed no backlog at the tap.
-  TimePoint paced_time_;
+  /// Since when the tap has been behind. An announced backlog counts as the time that the established rate takes for
+  /// it.
+  std::optional<TimePoint> backlog_start_time_;
   /// Its short time constant lets the grant of a bulk transfer triple per round trip.
   RateMeter<250> byte_rate_;
 };

@@ -389,9 +389,6 @@ void TapSession::handle_commit() {
   } else if (is_opened_ && position.next_sequence > acknowledged_count_) {
     channel_->reply(ChunksAccepted{position.next_sequence, get_grant_end_offset()});
   }
-  if (grant_) {
-    grant_->handle_commit();
-  }
   acknowledged_count_ = position.next_sequence;
 }
 

@@ -28,7 +28,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   bool read_items();
   /// Called when an entry of the stream has committed.
   void handle_commit();
-  /// Called when the stream has new results, while its ResultWindow is active.
+  /// Called when the stream has new results.
   void handle_result();
   bool is_stored_input() const { return is_stored_input_; }
   std::string get_address() const { return channel_->get_peer_name(); }

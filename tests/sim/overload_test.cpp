@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "bench/check/report.h"
+#include "bench/check/run_analysis.h"
 #include "sim/scenario/simulated_scenario.h"
 #include "tests/sim/timing_issue.h"
 
@@ -77,6 +78,24 @@ TEST(OverloadTest, SurgeBeyondSlowIngressPortsIsRefused) {
   const bench::Report groups =
       measure_groups(create_surge_scenario(R"({"nodes": {"ingress": {"count": 2, "port_rates_mbit_s": [60]}}})"));
   EXPECT_GT(groups["surge"]["busy_reply_count"], 0);
+}
+
+TEST(OverloadTest, BusyIngressKeepsTheBacklogOfItsRoutesAtTheTaps) {
+  json scenario = create_surge_scenario(R"({
+    "duration_s": 12,
+    "nodes": {"ingress": {"transfer_buffer_limit_bytes": 8388608}, "reassembly": {"port_rates_mbit_s": [40]}},
+    "faults": [{"at_s": 1, "action": "slow_cpu", "cost_factor": 14,
+                "target": {"roles": ["ingress"], "nodes_per_role": 3}}]})");
+  scenario["stream_classes"][1]["active_interval_s"] = {7, 12};
+  const bench::History history = simulate_scenario(scenario.dump());
+  const bench::RunAnalysis run(history);
+  // The bytes of the surge that are in the logs, and so could be read back, 3 s after its start.
+  uint64_t pending_bytes = 0;
+  bench::Selection(run, "surge", std::nullopt).visit_chunks([&](const bench::ChunkRecord& chunk, double delivered_s) {
+    pending_bytes += chunk.accepted_s < 10 && delivered_s > 10 ? chunk.byte_count : 0;
+  });
+  // The forward caches and the output reserves of the three nodes hold this much.
+  EXPECT_LT(pending_bytes, 9'000'000);
 }
 
 }  // namespace
