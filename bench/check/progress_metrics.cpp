@@ -163,23 +163,31 @@ double find_last_hit_s(const RunAnalysis& run, uint32_t stream_index, double end
   return hit_s;
 }
 
-/// A stream that an earlier fault has affected counts from `recovery_s` after that fault.
-MetricValue compute_min_throughput_ratio(const Selection& selection, double recovery_s) {
-  MetricValue minimum;
-  for (const FaultPeriod& period : list_fault_periods(selection.get_run())) {
-    const std::vector<Range> windows = period.list_selected_windows(selection, 1);
-    std::vector<WindowTotals> totals(windows.size());
-    for (const uint32_t stream_index : period.unaffected_streams) {
-      add_to_windows(selection, selection.get_run().history.streams[stream_index], windows, totals,
-                     find_last_hit_s(selection.get_run(), stream_index, period.interval_s.begin) + recovery_s);
+/// Like add_to_windows, for a stream that may still have a backlog: the results of earlier chunks count too, up to the
+/// window's due bytes. A stream that is behind but delivers at its rate has kept its throughput.
+void add_throughput_to_windows(const Selection& selection, const StreamRecord& stream,
+                               const std::vector<Range>& windows, std::vector<WindowTotals>& totals,
+                               double min_begin_s) {
+  std::vector<WindowTotals> own_totals(windows.size());
+  add_to_windows(selection, stream, windows, own_totals, min_begin_s);
+  selection.visit_chunks(stream, [&](const ChunkRecord& chunk, double delivered_s) {
+    const auto window = std::ranges::lower_bound(windows, delivered_s - kGracePeriodS, {}, &Range::end);
+    if (window != windows.end() && chunk.due_s < window->begin && window->begin < delivered_s - kGracePeriodS) {
+      own_totals[window - windows.begin()].delivered_bytes += chunk.byte_count;
     }
-    for (const WindowTotals& window : totals) {
-      if (window.due_bytes > 0) {
-        minimum = std::min(minimum.value_or(1), static_cast<double>(window.delivered_bytes) / window.due_bytes);
-      }
+  });
+  for (size_t index = 0; index < windows.size(); ++index) {
+    totals[index].due_bytes += own_totals[index].due_bytes;
+    totals[index].delivered_bytes += std::min(own_totals[index].delivered_bytes, own_totals[index].due_bytes);
+  }
+}
+
+void lower_to_delivered_ratio(MetricValue& minimum, const std::vector<WindowTotals>& totals) {
+  for (const WindowTotals& window : totals) {
+    if (window.due_bytes > 0) {
+      minimum = std::min(minimum.value_or(1), static_cast<double>(window.delivered_bytes) / window.due_bytes);
     }
   }
-  return minimum;
 }
 
 }  // namespace
@@ -245,11 +253,40 @@ MetricValue compute_degraded_unaffected_fraction(const Selection& selection) {
 }
 
 MetricValue compute_min_unaffected_throughput_ratio(const Selection& selection) {
-  return compute_min_throughput_ratio(selection, 0);
+  MetricValue minimum;
+  for (const FaultPeriod& period : list_fault_periods(selection.get_run())) {
+    const std::vector<Range> windows = period.list_selected_windows(selection, 1);
+    std::vector<WindowTotals> totals(windows.size());
+    for (const uint32_t stream_index : period.unaffected_streams) {
+      add_to_windows(selection, selection.get_run().history.streams[stream_index], windows, totals);
+    }
+    lower_to_delivered_ratio(minimum, totals);
+  }
+  return minimum;
 }
 
 MetricValue compute_min_spared_throughput_ratio(const Selection& selection) {
-  return compute_min_throughput_ratio(selection, kMaxStallS);
+  const RunAnalysis& run = selection.get_run();
+  MetricValue minimum;
+  for (const FaultPeriod& period : list_fault_periods(run)) {
+    const std::vector<Range> windows = period.list_selected_windows(selection, 1);
+    std::vector<WindowTotals> totals(windows.size());
+    std::vector<std::pair<uint32_t, double>> hit_streams;
+    for (const uint32_t stream_index : period.unaffected_streams) {
+      if (const double hit_s = find_last_hit_s(run, stream_index, period.interval_s.begin); hit_s == -kInfinity) {
+        add_to_windows(selection, run.history.streams[stream_index], windows, totals);
+      } else {
+        hit_streams.emplace_back(stream_index, hit_s);
+      }
+    }
+    // The streams that no fault has hit are judged alone first, so that the others cannot hide their loss.
+    lower_to_delivered_ratio(minimum, totals);
+    for (const auto& [stream_index, hit_s] : hit_streams) {
+      add_throughput_to_windows(selection, run.history.streams[stream_index], windows, totals, hit_s + kMaxStallS);
+    }
+    lower_to_delivered_ratio(minimum, totals);
+  }
+  return minimum;
 }
 
 }  // namespace eagerpipe::bench

@@ -320,6 +320,23 @@ TEST_F(CheckerTest, StreamThatAnEarlierFaultHasHitIsSparedAgainAfterTenSeconds) 
   EXPECT_THAT(measure("min_spared_throughput_ratio"), is_near(0));
 }
 
+TEST_F(CheckerTest, OnlyAStreamThatAFaultHasHitMayDeliverAtItsRateWithALag) {
+  add_fault(R"({"at_s": 10, "action": "crash_node", "target": {"roles": ["decode"]}})", {10, {}, {1, 2, 3}});
+  add_fault(R"({"at_s": 12, "action": "crash_node", "target": {"roles": ["sink"]}})", {12, {}, {0, 1}});
+  const auto delay_results = [&](uint32_t stream, double delay_per_chunk_s) {
+    for (uint32_t sequence = 100; sequence < kChunkCount; ++sequence) {
+      get_result(stream, sequence).time_s += 2 + (sequence - 100) * delay_per_chunk_s;
+    }
+  };
+  delay_results(0, 0);
+  EXPECT_THAT(measure("min_spared_throughput_ratio"), is_near(1));
+  // It now delivers half of its rate.
+  delay_results(0, 0.1);
+  EXPECT_THAT(measure("min_spared_throughput_ratio"), is_near(0.75));
+  delay_results(1, 0);
+  EXPECT_THAT(measure("min_spared_throughput_ratio"), is_near(0));
+}
+
 TEST_F(CheckerTest, MeasuresNodes) {
   add_node("decode", 400'000);
   add_node("sink", 800'000);
