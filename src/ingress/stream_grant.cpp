@@ -26,6 +26,19 @@ StreamGrant::StreamGrant(Admission& admission, IngressStream& stream, Handler& h
   }
 }
 
+bool StreamGrant::is_behind() const {
+  return get_lag() >= kMaxHarmlessLag;
+}
+
+Duration StreamGrant::get_lag() const {
+  return backlog_start_time_ ? stream_.get_context().loop.get_time() - *backlog_start_time_ : 0s;
+}
+
+bool StreamGrant::has_backlog(const ChunkInfo& chunk) const {
+  return chunk.sequence > stream_.get_log().get_accepted_position().next_sequence ||
+         chunk.offset + chunk.byte_count < backlog_end_offset_;
+}
+
 bool StreamGrant::request(const ChunkInfo& chunk, uint64_t backlog_bytes) {
   const TimePoint now = stream_.get_context().loop.get_time();
   backlog_bytes = std::clamp<uint64_t>(backlog_bytes, chunk.byte_count, kMaxBacklogBytes);
@@ -90,14 +103,13 @@ bool StreamGrant::renew(const ChunkInfo& chunk) {
   end_request();
   const TimePoint now = stream_.get_context().loop.get_time();
   const uint64_t chunk_end_offset = chunk.offset + chunk.byte_count;
-  const bool is_queued = chunk.sequence > stream_.get_log().get_accepted_position().next_sequence ||
-                         chunk_end_offset < backlog_end_offset_;
+  const bool is_queued = has_backlog(chunk);
   backlog_start_time_ = is_queued ? std::optional(backlog_start_time_.value_or(now)) : std::nullopt;
   admission_.record_chunk(stream_, chunk, is_queued);
   const bool is_excess = must_queue(chunk.byte_count);
   if (!is_excess) {
     extend(chunk_end_offset, compute_standing_bytes());
-    if (now - backlog_start_time_.value_or(now) > kStandingTime) {
+    if (get_lag() > kStandingTime) {
       admission_.record_catch_up();
     }
   }
@@ -148,12 +160,8 @@ uint64_t StreamGrant::compute_standing_bytes() const {
 }
 
 bool StreamGrant::must_queue(uint64_t byte_count) const {
-  if (!admission_.is_ingress_short()) {
-    return false;
-  }
-  const TimePoint now = stream_.get_context().loop.get_time();
-  return now - backlog_start_time_.value_or(now) >= Admission::kMaxEstablishedDelay ||
-         !admission_.is_established(stream_, byte_count);
+  return admission_.is_ingress_short() &&
+         (get_lag() >= Admission::kMaxEstablishedDelay || !admission_.is_established(stream_, byte_count));
 }
 
 uint64_t StreamGrant::get_result_window_end() const {

@@ -34,6 +34,10 @@ class StreamGrant final : public WaitListHook<SilentWaitTag>, GrantQueue::Waiter
 
   uint64_t get_end_offset() const { return end_offset_; }
   bool covers(const ChunkInfo& chunk) const { return chunk.byte_count == 0 || chunk.offset < end_offset_; }
+  /// The tap's backlog is more than a brief delay leaves.
+  bool is_behind() const;
+  /// `chunk` arrives before the previous one is accepted, or the tap has announced more behind it.
+  bool has_backlog(const ChunkInfo& chunk) const;
   /// Asks for `chunk`, which is the next. `backlog_bytes` includes it. If this returns false, on_granted follows.
   /// For a covered chunk, the request only announces the backlog.
   bool request(const ChunkInfo& chunk, uint64_t backlog_bytes);
@@ -50,6 +54,7 @@ class StreamGrant final : public WaitListHook<SilentWaitTag>, GrantQueue::Waiter
 
   /// The tap has `byte_count` bytes ready behind its next chunk.
   void record_backlog(uint64_t byte_count);
+  Duration get_lag() const;
   /// Returns whether the request is granted, and otherwise arranges its wait.
   bool try_grant();
   void end_request();

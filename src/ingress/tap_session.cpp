@@ -528,8 +528,11 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
     return Outcome::kDestroyed;
   }
   // A tap that catches up after a stall yields to those that were not affected (P3).
-  const bool has_tap_backlog =
-      wait_start_time_ || stream_->get_log().get_accepted_position().next_sequence < chunk.sequence;
+  const bool has_tap_backlog = wait_start_time_ || grant_->has_backlog(chunk);
+  // The map does not show every failure that has delayed a tap, but the backlog with which the tap returns does.
+  if (!std::exchange(has_begun_chunk_, true) && chunk.offset > 0 && !is_stored_input_ && grant_->is_behind()) {
+    has_stalled_ = true;
+  }
   has_stalled_ = has_stalled_ || is_delayed_by_failover();
   const bool is_catching_up = has_stalled_ && has_tap_backlog && ingress_.get_routing_settings().is_recovery_paced;
   has_stalled_ = has_stalled_ && (has_tap_backlog || stream_->is_recovering());

@@ -109,6 +109,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   std::optional<StreamGrant> grant_;
   RequestState request_state_ = RequestState::kNone;
   bool is_opened_ = false;
+  bool has_begun_chunk_ = false;
   bool is_exclusive_ = false;
   bool accepts_redirects_ = false;
   uint16_t lane_count_ = 1;
