@@ -89,3 +89,18 @@ Without pacing that scenario now averages 0.91, against 0.97 with it, so the tes
 Of seeds 4,000,001 to 4,000,270, 183 passed before these changes and 187 after. Of the 83 failures, 70 miss the p99, 55 the throughput of unaffected
 streams, and 12 the stall limit; 6 have late results. Just before the changes, ten seeds of `slow_of_three`, `returning_node`, `ingress_overload` and
 `heavy_streams` all passed, and five of `stragglers` and of `peak_failure`. Afterwards, `stragglers` passed 6 of 13.
+
+## Misses of the 80%
+
+With grants and three holders, 23 of the 140 seeds from 41,000,000 missed it. These and five more were classified by the traces of the late chunks in their worst window.
+
+| Kind | Seeds of 28 | Action |
+| --- | --- | --- |
+| The check was wrong. A stream that an earlier fault had hit was still seconds behind, but delivered at its rate. A later fault had spared it, so its lag counted as no throughput. | 10 | Such a stream is now judged by what it delivers. The others keep the old rule, and must also pass alone. |
+| An ingress node's ports are full, and a spared elephant waits at its tap behind a backlog or a backfill | 8 | A tap that returns with a backlog yields. Placement and substitutions remain. |
+| Several causes at once, mostly a congested stage | 5 | None |
+| Fewer than 13 chunks are left in the window, and one to four are late | 5 | None. Leaving such windows out would weaken the check. |
+
+In seed 41000036, one pause leaves all ingress ports full for 30 s while 130 of 205 Mb/s are delivered; substitutions and handovers continue throughout.
+The long stalls have two kinds. In 41000203, two of four ingress nodes have 2% of their port rate, and partitions stay on them. In 41000269, new streams are excess traffic at
+congested stages, where nothing raises the priority of a chunk that has waited.

@@ -54,7 +54,7 @@ Simulated, one seed each unless there are several figures. The surges are those 
 | New streams yield | The sink's ports, 16 seeds: the three longest stalls, s | 5.6, 6.3, 8.3 | 7.0, 8.9, 11.3; but the mean falls from 4.9 to 2.5 |
 | They yield before a limit, from a backlog of 1 s | The same | 5.6, 6.3, 8.3 | 8.3, 8.8, 9.0; mean 6.2 |
 | From 300 ms instead | The same, 40 seeds | 5.1, 5.7, 6.2 | 6.5, 7.3, 12.1 |
-| But from 1 s while a node is down, and for 4 s more | Generated scenario 1, six traffic seeds: the two lowest throughput ratios of spared streams | 0.91, 0.99 | 0.70, 0.86. The 300 ms had been measured only without failures, and broke this scenario's test |
+| But from 1 s while a node is down ([since replaced](#beyond-the-capacity-on-real-processes)) | Generated scenario 1, six traffic seeds: the two lowest throughput ratios of spared streams | 0.91, 0.99 | 0.70, 0.86. The 300 ms had been measured only without failures, and broke this scenario's test |
 | | 64 new generated scenarios: runs that break a promise | 14 | 14, so the gain is not shown beyond that scenario. A surge during an outage loses the shorter limit, and was not measured |
 | Streams without headroom count as new after a failure | Longest stall, s; older elephants' refused chunks | 3.2, 3.4; 0.2% | 6.6, 6.4; 0.3 and 1.5% |
 | A starved shard keeps the widest window | All ingress CPUs 300 times slower, 12 seeds: longest stall, s | 5.6 to 7.5 | 6.6 to 11.1 |
@@ -77,11 +77,47 @@ The two limits on established traffic that is 8 s behind were not measured apart
 | Real processes, `kinsale` at 20 Gb/s, three alternating runs: elephant p99, ms | 6,840, 8,395, 2,022 | 637, 684, 80 |
 | Its busy replies | 109,000, 86,000, 22,000 | 4, 2, 0 |
 
+## Beyond the capacity, on real processes
+
+`kinsale` on 32 cores, one run per cell, with logs on tmpfs. The capacity was 16 Gb/s or more in the first session of measurements, whose host was contended, and about 20 in the second, so
+the pairs are not like for like. On 4 cores, with 3 ingress nodes, they are.
+
+| Load | Before: Gb/s; longest stall | After |
+| --- | --- | --- |
+| 1.5 times the capacity | 12.7; 30 s | 21.1; 5.8 s |
+| 3 times | 15.9; 33 s | 16.8 while the warm-up lasts, then 20 to 22; **12.2 s** |
+| All taps return after 60 s, at 70% | About 3, and unfinished after 117 s | 18.1 to 19.3; 5.1 s |
+| 4 cores, 6 Gb/s offered | 2.7; 16 s | 4.2; 4.7 s |
+| 4 cores, all taps return after 20 s | 2.2 at first; 19 s | 2.8; 5.4 s |
+
+The guess was that ingress refused too little for lack of a CPU signal. A trace showed three causes.
+
+| Cause | Change | Gain on 4 cores, cumulative |
+| --- | --- | --- |
+| Reassembly was 35% busy, yet chunks waited 1.8 s for their route. Result windows left 200 to 400 MB in a shard's log, of which the forward cache holds 30, so the shard read everything back. That kept it behind, and looked like a shortage after ingress. | An overflow of that cache on a busy shard is a shortage of ingress | 3.7 Gb/s; 12 s, together with the next row |
+| After an outage no tap asked: each acceptance granted the next chunk, which then looked paced. The queue was in the taps' links, where an elephant got as much as a light stream. | A tap announces its backlog | The outage: a stall of 6.4 s instead of 19 |
+| The window released a chunk at its acceptance, so it bounded no later queue. It also fell to 64 KiB while established streams caught up, since the peak rate that bounds that rule decayed with it. | It lasts until the result. A busy shard keeps it at half of the cache, and a catch-up does not lower the peak | 4.2 Gb/s; 4.7 s |
+
+| Rejected | Reason |
+| --- | --- |
+| Releasing a chunk when its route begins it | The link's queue stayed full, and an elephant's older chunk waited 12 s for room |
+| A window of a quarter of the cache, as in the runs on 32 cores | One shard stayed at 7.5 MB beside others at 60, and got a tenth of their rate while a stage was short |
+| Deleting the rule for established streams that catch up | `ingress_overload`, 4 seeds: elephants' p99 up to 9.2 s instead of 1.4 |
+| Queueing every tap that reconnects with a backlog | Elephants whose partition moved in `ingress_overload` waited 9 to 14 s on 3 of 8 seeds. Limited to failovers, it gained nothing on three generated scenarios |
+| Starting a limit when an established stream falls behind | No gain on four generated scenarios |
+
+Such a tap now only yields in the schedulers, if it is over 1 s behind. The map had been the only sign of a failover, and it misses an election. In
+`BacklogOfAFailoverYields...`, unaffected streams keep 0.995 on average and at least 0.96 over 12 seeds; without the rule, 0.97 and 0.69.
+
+New streams used to yield from a backlog of 1 s instead of 300 ms while the map showed a node down. Now a backlog is no evidence against them while the shard's own streams replay, which
+needs no scan of the map, and ends with the recovery.
+
 ## Open
 
-- **Real processes beyond their capacity were measured only with an early version,** which delivered 13 to 15 Gb/s of 24 to 45 offered, against a capacity near 20,
-  with stalls of 14 to 26 s. It had the fourth wrong guess above, and 7,000 to 14,000 streams moved. An outage of all taps was not run on them.
-- Generated scenarios, as of the first commit with grants: of about 295 from seed 41,000,000 on, 89 fail a criterion, 50 miss the 80% (42 of 212 in 0.3.0), and four stall for 12 to 29 s (one of 212). Their causes were not isolated.
+- The stall of 12.2 s at three times the capacity. A stream can wait 6 s for its turn, and then as long for its result.
+- The discarded bytes after an outage were not counted on real processes.
+- `ingress_overload` passes 5 of 8 seeds, against 3 of 4 before. In the two failures that were examined, three elephants shared one node.
+- [Generated scenarios](generated-scenario-failures.md#misses-of-the-80) still miss P3's 80%.
 
 ## A distant stream
 
