@@ -78,3 +78,10 @@ instead was rejected: it stops the main job in order to protect a rerun of a day
 After a failed `fdatasync` the kernel marks the pages clean, so a restarted process read data that the device never got.
 Dropping the page cache at start was not enough: the last good batch shared a page with the failed one, and reads gave `EIO`.
 The start now rewrites and syncs the newest file first, and reads page by page where a read fails.
+
+## Reserving space for state
+
+A stage does not declare how large a stream's state will grow, and the default tables' maximum for each of 30,000 streams exceeds any log. So the reservation is per tenant, and of the
+state that it already has: see [QT3](bugs/ingress/qt3-state-has-no-tenant-share.md). Growth beyond it gets busy replies. A stream whose state does not fit twice [still stops](bugs/ingress/ec16-large-state-fills-log.md).
+
+A stage above `worker.state_limit_bytes` also sheds idle streams, down to 7/8 of it. Shed streams resume at up to a quarter of it per second.

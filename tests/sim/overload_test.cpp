@@ -84,7 +84,7 @@ TEST(OverloadTest, BusyIngressKeepsTheBacklogOfItsRoutesAtTheTaps) {
   json scenario = create_surge_scenario(R"({
     "duration_s": 12,
     "nodes": {"ingress": {"transfer_buffer_limit_bytes": 8388608}, "reassembly": {"port_rates_mbit_s": [40]}},
-    "faults": [{"at_s": 1, "action": "slow_cpu", "cost_factor": 14,
+    "faults": [{"at_s": 1, "action": "slow_cpu", "cost_factor": 18,
                 "target": {"roles": ["ingress"], "nodes_per_role": 3}}]})");
   scenario["stream_classes"][1]["active_interval_s"] = {7, 12};
   const bench::History history = simulate_scenario(scenario.dump());
@@ -94,8 +94,8 @@ TEST(OverloadTest, BusyIngressKeepsTheBacklogOfItsRoutesAtTheTaps) {
   bench::Selection(run, "surge", std::nullopt).visit_chunks([&](const bench::ChunkRecord& chunk, double delivered_s) {
     pending_bytes += chunk.accepted_s < 10 && delivered_s > 10 ? chunk.byte_count : 0;
   });
-  // The forward caches and the output reserves of the three nodes hold this much.
-  EXPECT_LT(pending_bytes, 9'000'000);
+  // Result windows alone leave about a second of the routes' rate, which is 15 MB.
+  EXPECT_LT(pending_bytes, 12'000'000);
 }
 
 }  // namespace
