@@ -51,6 +51,7 @@ identifier by which other notes cite it.
 - [The packet archive](packet-archive.md)
 - [Synchronizing copies of the log](log-replication.md)
 - [Three holders that elect their primary](three-holders.md)
+- [The rules of commits, elections, handovers and restores](replication-rules.md)
 - [How clients find an elected primary](finding-primaries.md)
 - [Handovers, and the exchange of a slow backup](handovers.md)
 - [Hedged payloads](hedging.md)
