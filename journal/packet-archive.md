@@ -65,7 +65,7 @@ and the tombstone confirms the last. All four pass.
 
 Every holder indexes a chunk when it learns of the commit, by its position in the log's segments. A freed segment is renamed into `archive/`, so no payload is copied, and
 live chunks are found in the same way. The log frees a segment only after those index records are synced, unless its writers would have to wait. Threads of their own do all of
-this, and a shard only sends replies, as [excess traffic](load-balancing.md#scheduling).
+this, and a shard only sends replies, as [excess traffic](../docs/load-balancing.md#scheduling).
 
 No node knows where a chunk is, so moves and old disks need no repair. A holder that removes an entry without knowing whether it committed indexes it as uncommitted. The client uses that
 copy only if another holder knows the entry as committed, or if an accepted chunk continues its checksum.

@@ -118,6 +118,18 @@ So is the only copy with a later branch than the map's, beside a complete holder
 A copy of the map's own branch with committed entries that the holders lack makes the partition [lost](../docs/replication.md#restore), so that `cluster recover`
 merges it. Beside two other complete holders that have entries, it has diverged instead.
 
+## Failing disks
+
+A shard reports these as `disk_error`. `status` then exits with 10, and the controller moves the node's partitions.
+
+| Fault | What the log does | Reported until |
+| --- | --- | --- |
+| A write fails or blocks | It acknowledges nothing, and retries. | The write succeeds |
+| A write goes to a file that was deleted or replaced | It acknowledges nothing. A deleted file that is not in use is created again. | The node restarts |
+| A read fails, or the scrubber finds its file deleted | It retries. The bytes count as damaged after five failures while the log's newest bytes are readable, so an outage discards nothing. | 30 s after the last failure |
+| No read completes for 3 s | It waits. | A read completes |
+| Data that was written after a repair is damaged too, within 5 minutes | It repairs that as well. | 30 s after the last damage |
+
 ## Limits
 
 - A copy stores 16 branches: fewer if those of all partitions would exceed 1 MiB or 1/32 of the shard's limit, and at least 2. An abandoned

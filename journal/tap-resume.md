@@ -64,3 +64,10 @@ thread that reads the interface meanwhile, which drops packets. The power-loss l
 A lost acknowledgment or busy reply is repaired by opening the stream again after 4 s. A fixed timeout has a hazard, found
 by reading and not reproduced: opening again discards the chunk's queued bytes, so a link that needs more than 4 s for them
 would never complete it. The timeout now doubles, up to 64 s, until a reply comes.
+
+## The fields of InputMapping
+
+`send` gives its
+input's offset after the first packet and the low half of the checksum there, the input's offset of the generation's first record, the input's
+offset minus the generation's after the chunk, and two flags: 1 if the checksum covers bytes that it has lost, and 2 if a listed generation ended where this one starts.
+The libraries set flag 4, and give only the first two fields, of the generation itself, if its first packet ends within 4,096 bytes.
