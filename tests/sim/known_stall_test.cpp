@@ -194,10 +194,10 @@ TEST(KnownIssue, SlowNodesCauseNoBusyReplyWhileCapacitySuffices) {
   expect_timing_dependent_failure([&] { EXPECT_EQ(busy_reply_count, 0); });
 }
 
-// The first fault is an overload, which must not suppress the report of the second.
+// The first fault is an overload, which must not suppress the report of the second. It causes a busy reply only in some
+// schedules, so the test continues up to the first of those.
 TEST(StallTest, HeavyStreamReportsItsSlowIngressNodeAfterAnOverload) {
-  testing::internal::CaptureStderr();
-  run_patched_scenario(R"({
+  constexpr std::string_view kPatch = R"({
     "duration_s": 32, "drain_timeout_s": 60, "partition_count": 8, "warmup_s": 1,
     "stream_classes": [
       {"name": "small", "count": 10, "total_mbit_s": 1, "max_chunk_bytes": 128000, "flush_interval_ms": 1000},
@@ -207,10 +207,16 @@ TEST(StallTest, HeavyStreamReportsItsSlowIngressNodeAfterAnOverload) {
       {"at_s": 2, "action": "slow_cpu", "cost_factor": 600, "duration_s": 6, "target": {"roles": ["ingress"],
        "select": "first", "nodes_per_role": 4}},
       {"at_s": 20, "action": "set_port_rate", "rate_factor": 0.25, "target": {"roles": ["ingress"],
-       "select": "busiest"}}]})",
-                       spdlog::level::info);
-  const bool has_lag_report = testing::internal::GetCapturedStderr().find(" lags at ") != std::string::npos;
-  EXPECT_TRUE(has_lag_report);
+       "select": "busiest"}}]})";
+  bool was_refused = false;
+  for (int seed_offset = 0; seed_offset < 10 && !was_refused; ++seed_offset) {
+    testing::internal::CaptureStderr();
+    const bench::Report report = run_patched_scenario(kPatch, spdlog::level::info, seed_offset);
+    EXPECT_NE(testing::internal::GetCapturedStderr().find(" lags at "), std::string::npos)
+        << "seed offset " << seed_offset;
+    was_refused = report["metrics"]["groups"]["elephant"]["busy_reply_count"] > 0;
+  }
+  EXPECT_TRUE(was_refused);
 }
 
 // The new stream alone takes 70% of an ingress node's port, and the light ones 50%.
