@@ -27,7 +27,9 @@ busy machine 80% occupied, with four ingress and sink nodes. Cells are the longe
 
 The goals are 1 s and 2 s. Three things remain:
 
-- Ingress and sink fail over more slowly with a controller than without one. The cause is not known.
+- Ingress and sink fail over more slowly with a controller than without one. At low load that was a lack of CPU time: with four cores of its own, a killed ingress node stalls streams for 0.3 s either way,
+  and the simulator shows no difference. At 70% of the capacity [it is real](../docs/performance.md#failover-stalls): 1.1 to 2.8 s against 0.5 to 0.7. Probably the new epochs and backfills of the repair take the time that the
+  replay needs. Delaying the repair by a second was not tried.
 - In that one run, 15 chunks had no result when it ended. It has not recurred.
 - Without a controller, a reader took 3.4 s to find a successor if another sink had paused for 2.5 s shortly before. The suspicion delay is a quarter of the link's
   timeout, which a client's links learn together, so that pause probably raised it.

@@ -108,3 +108,51 @@ What stands in the way:
 
 **The failure.** At 25 s, the leader and the first node of every role were paused for good, with their sockets left open; the machines' kernels kept running. Unaffected streams kept 95% of their throughput: small
 streams 99%, and elephants 79%. No small chunk that was due after the failure took over 2.9 s, so the longest stall of 6.7 s came before it. Elephants stalled for at most 3.1 s. Full replication took 23 s, against the scenario's 10.
+
+**On disks,** `scale/rated_200_disks` delivered its 18 Gb/s. The healthy sites' small streams had a p50 of 31 ms and a p99 of 185, and their elephants a p90 of 120.
+
+## With jitter in the windows, and handovers by measured speed
+
+The questions were whether [those changes](handovers.md#why-elephants-stayed-for-9-to-17-s) close the gap to the bare program, and what machines that really go silent cost.
+The product is `d40a5bbb` with those changes, so it lacks the restraint of moves in `ec7d5420`, and has no link-time optimization. These machines were slower than the earlier ones: some lacked AVX-512, and the bare program's p99 was 53 to 64 ms
+instead of 34. So only the last row compares with the others. It ran once, last, and also has two other changes to link credit and checkpoints. The bare program ran after each of the first three.
+
+| Run | Gb/s | Took, s | Healthy sites | Small p50; p99, ms (healthy) | Elephant p50; p90; p99, ms (healthy) | Moves of streams; of partitions; handovers | Map versions per s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Defaults | 61.1 | 43 | 31 | 44; 347 (43; 359) | 139; 3,181; 9,683 (123; 3,402; 9,942) | 6,844; 2,084; 129 | 1.05 |
+| Defaults | 60.2 | 53 | 31 | 40; 195 (39; 188) | 97; 3,845; 13,217 (87; 2,078; 4,806) | 8,826; 2,419; 98 | 0.5 |
+| Defaults | 60.6 | 45 | 28 | 43; 245 (42; 245) | 102; 3,318; 10,979 (103; 2,521; 11,382) | 5,915; 2,254; 110 | 0.9 |
+| TLS | 60.5 | 56 | 29 | 58; 397 (57; 364) | 183; 4,918; 20,644 (155; 3,528; 14,404) | 9,961; 3,867; 196 | 0.55 |
+| The bare program, three runs | 59.3 to 60.0 | | 26 to 30 | (9.8; 58) | (39; 64; 327) | | |
+| Without these changes | 58.5 | 54 | 28 | 52; 669 (50; 668) | 257; 9,640; 23,452 (143; 6,886; 23,927) | 12,546; 3,600; 115 | 4.2 |
+
+A rate above 60 Gb/s is a backlog of the warm-up that drains. On another set of machines, an earlier form of the changes with the earlier controller gave 30; 128 ms and 67; 174; 1,765 ms at the healthy sites.
+`bench/profile_machines.py` made the next table. The samples of the ingress, feature extraction and classification machines were lost.
+
+| Where the time went | The first run | The second run |
+| --- | --- | --- |
+| **It took**; the limit is 41 s | **43 s** | **53 s** |
+| Tap machines finished: half; 90%; last | 41; 41; 43 s | 40; 41; 53 s |
+| Decode; sink | 45; 45; 45 s for both | 51; 54; 54 s, and 40; 43; 52 s |
+| Tap machines: computing; in the kernel; tunnel; withheld; idle | 3; 4; 22; 9; 62% | 3; 4; 23; 8; 63% |
+| Decode machines | 9; 6; 41; 16; 28% | 9; 5; 42; 14; 29% |
+| Sink machines | 7; 7; 45; 11; 29% | 7; 7; 46; 10; 30% |
+| Packets per second of a tap; a decode; a sink machine | 11,000; 14,000; 12,000 | 11,000; 16,000; 12,000 |
+| A typical small chunk waits, ms | 14 at and from its tap, 6 and 11 for the two backups, 4 for delivery, and 3 or 4 per other hop | 13, 5 and 10, 4, and 3 |
+| The slowest 1% of small chunks, ms | 420 at and from their taps, 180 for admission and the log, 84 for the backup | 109, 39 and 85, and 24 for a route |
+| A typical elephant chunk, ms | 63 at and from its tap, 28 and 14 for the two backups | 44, 17 and 12 |
+| The slowest 1% of elephant chunks | 10 s at their taps | 14 s at their taps |
+
+**Why the last were last** was traced in the third run: slower machines. Two of its six latest elephants had a tap that lost a core or more. Three tried in turn the same neighbors, which lost 1.7, 0.7 and 1.8 cores.
+
+What stands in the way:
+
+- **An elephant needs two fast machines among three neighbors, and is not alone there.** It now leaves a primary after 2 to 4 s, but one reached a healthy holder only as its seventh primary, and then drained at 1,170 Mb/s.
+  The bare program splits each chunk over both followers, keeps the elephants' machines nearly free of other streams, and replaces a holder after 2 s.
+- **Slow hops without steal time.** Three quarters of the small chunks over 100 ms waited longest at a machine that lost under 0.6 cores, most often for the backup, which the trace names by its primary.
+- **Moves still do not end,** and an elephant's own route moves add 90 to 220 ms.
+- **A tap machine that loses over 2 cores cannot send its small streams either.** In one run they stalled for up to 26 s.
+
+**The failure.** At about 25.5 s, the network cut off the leader's machine and the first of every role. Nothing was lost, the longest stall was 5.7 s, and the slowest 1% of the small chunks of that second took 1.4 s.
+Unaffected streams kept 91% of their throughput: small streams 99%, and elephants 68%, whose backlogs also grow without a failure. Every partition had two complete copies 7 s later.
+A second gap of 2.3 s, of unknown cause, ended 13.4 s after the runner's record of the fault at 24 s, and fails the scenario's 10 s. The earlier 23 s was also the end of the last such gap, whatever its cause.
