@@ -10,6 +10,7 @@
 namespace eagerpipe::transport {
 namespace {
 
+constexpr uint64_t kMinStandingBytes = 2 * kMinGrantBytes;
 constexpr uint64_t kMaxStandingBytes = 2U << 20;
 constexpr uint64_t kMaxStreamWindowBytes = 256U << 10;
 /// The largest window of one channel, 8 MiB, covers this round trip at the rate that one core can receive.
@@ -62,9 +63,13 @@ uint64_t InputReserve::get_room_bytes(size_t eighths) const {
 }
 
 uint64_t InputReserve::get_standing_bytes() const {
-  const uint64_t equal_bytes = std::max(get_share_bytes() / 4 / link_count_, 2 * kMinGrantBytes);
+  const uint64_t equal_bytes = std::max(get_share_bytes() / 4 / link_count_, kMinStandingBytes);
   const bool is_fixed = settings_.credit_sizing == TransportSettings::CreditSizing::kFixed;
   return is_fixed ? equal_bytes : std::min(equal_bytes, kMaxStandingBytes);
+}
+
+bool InputReserve::is_oversubscribed() const {
+  return get_share_bytes() / 4 < link_count_ * kMinStandingBytes;
 }
 
 void InputCredit::open() {
@@ -128,6 +133,15 @@ uint64_t InputCredit::get_room_bytes(size_t eighths) const {
   return account == nullptr ? room_bytes : account->limit_credit_room(room_bytes);
 }
 
+uint64_t InputCredit::compute_speculative_grant() const {
+  const uint64_t room_bytes = get_room_bytes(kSpeculativeEighths);
+  // Beyond its standing credit, a link holds no more than it leaves. Otherwise a few heavy links would take all of the
+  // room, and each chunk of the other links would need a request.
+  const uint64_t fair_bytes = std::max(reserve_.get_standing_bytes(), (room_bytes + get_promised_bytes()) / 2);
+  const uint64_t target_bytes = reserve_.is_oversubscribed() ? window_bytes_ : std::min(window_bytes_, fair_bytes);
+  return std::min(target_bytes - std::min(target_bytes, get_promised_bytes()), room_bytes);
+}
+
 uint64_t InputCredit::compute_scarce_grant(size_t queued_bytes) const {
   const bool is_queue_short = queued_bytes < reserve_.get_share_bytes() / 4;
   const uint64_t room_bytes = get_room_bytes(
@@ -149,8 +163,7 @@ bool InputCredit::grant(size_t queued_bytes, bool has_priority) {
   if (!reserve_.settings_.has_credits) {
     bytes = is_low() ? kUnlimitedBytes : 0;
   } else if (has_priority || !reserve_.has_waiting_links()) {
-    bytes =
-        std::min(window_bytes_ - std::min(window_bytes_, get_promised_bytes()), get_room_bytes(kSpeculativeEighths));
+    bytes = compute_speculative_grant();
     if (request_ > limit_) {
       bytes = std::max(bytes, compute_scarce_grant(queued_bytes));
     }

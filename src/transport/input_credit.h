@@ -36,6 +36,8 @@ class InputReserve {
   /// The credit that can be granted before `eighths` / 8 of the reserve are in use or promised.
   uint64_t get_room_bytes(size_t eighths) const;
   uint64_t get_standing_bytes() const;
+  /// The links are too many for each to keep standing credit, so they depend on requests and reclaims.
+  bool is_oversubscribed() const;
   uint64_t get_max_stream_window_bytes() const;
 
   BufferPool& pool_;
@@ -92,6 +94,7 @@ class InputCredit {
   void spend(uint64_t bytes);
   void set_waiting(bool is_waiting);
   uint64_t get_room_bytes(size_t eighths) const;
+  uint64_t compute_speculative_grant() const;
   uint64_t compute_scarce_grant(size_t queued_bytes) const;
 
   InputReserve& reserve_;

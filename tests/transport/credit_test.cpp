@@ -37,6 +37,21 @@ TEST_F(CreditTest, ChunkOfAnIdleStreamNeedsNoRoundTrip) {
   }
 }
 
+TEST_F(CreditTest, HeavyLinksLeaveStandingCreditForALightLink) {
+  const NodeOptions options{.port = {.rate_mbit_s = 10'000, .delay = 2ms}, .pool_bytes = 32U << 20};
+  TestNode& receiver = add_node(options);
+  for (uint64_t key = 2; key < 8; ++key) {
+    add_node({.port = {.rate_mbit_s = 200, .delay = 2ms}}).connect(receiver).open(key, kEndless);
+  }
+  simulation.run_for(500ms);
+  TestSender& sender = add_node(options).connect(receiver).open(1);
+  for (int index = 0; index < 8; ++index) {
+    simulation.run_for(100ms);
+    // A request for credit would add a round trip of 8 ms.
+    EXPECT_LT(measure_chunk(sender, receiver, 1, 100'000), 8ms) << index;
+  }
+}
+
 TEST_F(CreditTest, WindowGrowsForALargeChunk) {
   const NodeOptions options{.port = {.rate_mbit_s = 10'000, .delay = 250us}};
   TestNode& receiver = add_node(options);
