@@ -21,6 +21,9 @@ constexpr Duration kShortReplayTime = 200ms;
 /// replay budget. It shortens the replay and the backfill of a partition move.
 constexpr uint64_t kNegligibleStateRatio = 100;
 constexpr Duration kMaxNegligibleInterval = 1500ms;
+/// A log that takes this long to age a stream's input can wait for a batch of barriers. At a high rate, most
+/// checkpoints are due for that reason, and each would otherwise cost several TCP messages per stage.
+constexpr Duration kMinBatchedBarrierAge = 1s;
 constexpr double kMaxDeferrableByteRate = 2e6;
 /// The replay budget may ask for no more. A stream whose state is that large is bounded by stage time instead.
 constexpr uint64_t kInputPerCheckpointByte = 10;
@@ -291,8 +294,16 @@ bool IngressRoute::review_checkpoint() {
   const uint64_t max_log_age_bytes = log.get_wrap_bytes() / 10 * (is_after_chunk_ ? 4 : 7);
   // A checkpoint after every chunk would take most of a full log's bandwidth.
   const uint64_t new_input_bytes = position.byte_count - std::max(barrier_offset_, checkpoint.position.byte_count);
-  return age >= (new_input_bytes > expected_bytes / 2 ? 100ms : 3s) &&
-         (log_age_bytes > max_log_age_bytes || !log.has_space(get_partition(), get_state_reserve_bytes(log)));
+  if (age < (new_input_bytes > expected_bytes / 2 ? 100ms : 3s)) {
+    return false;
+  }
+  if (log_age_bytes > max_log_age_bytes) {
+    if (age < kMinBatchedBarrierAge) {
+      return true;
+    }
+    stream_.get_ingress().add_to_barrier_batch(*this);
+  }
+  return !log.has_space(get_partition(), get_state_reserve_bytes(log));
 }
 
 bool IngressRoute::is_interval_over(ReplayBudget::Interval interval) const {
