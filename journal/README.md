@@ -24,6 +24,7 @@ identifier by which other notes cite it.
 - [Readers that get no results](idle-readers.md)
 - [Handling a batch at a time](chunk-cost.md)
 - [What ingress spends, switch by switch](ingress-cost.md)
+- [Counting messages instead of sampling time](message-counts.md)
 - [The cost of a small chunk](event-batching.md)
 - [Profile-guided optimization](profile-guided-optimization.md)
 - [Finding where the slowest chunks wait](tail-tracing.md)
