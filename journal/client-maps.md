@@ -89,5 +89,6 @@ When three resumed after five minutes, the leader declared nine of 52 nodes down
 as soon as the process runs. A machine that has failed or rebooted fails the probes within 3 s, and the attempts continue as before.
 The search among peers for a newer map slows down to one attempt per minute, until one of the node's links fails.
 
-With 400 real taps and paused controllers, the whole cluster now opens 28 connections per second instead of 142, and the holders' CPU time rises by 10% instead of 50%. The aim was 20 connections.
+With 400 real taps and paused controllers, the whole cluster then opened 28 connections per second instead of 142. Once a node's three sources shared the eight quick attempts, it opened 19, against an aim of 20,
+and the holders' CPU time did not rise, instead of by 50% (one run each).
 With 30,000 sites, 35 s without controllers caused 20 new connections per second, nearly all on one starved tap machine. Five minutes ran only before these changes: no stream was refused, and 470 connections opened per second.

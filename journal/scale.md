@@ -319,3 +319,9 @@ What limits the next factor of ten, extrapolated:
 | Tap to ingress | One per tap and primary of its streams |
 | Consumer to sink | One per sink shard. Each collects results for 0.2 ms per sink shard, at most 20 ms, which bounds the consumer's packet rate |
 | Node to controller | Three per node, so a controller has one per node |
+
+## Open
+
+- **A leader whose port is nearly full declares nodes down.** In `SendsFirstMapsThroughASlowPortWithoutLosingANode`, 200 nodes share 4 Mb/s. With 2 of 24 map sizes, a node was silent for 1.2 to 1.6 s on an open link,
+  8 to 10 s after the start. Each map version makes every holder send a further heartbeat, which is the suspect. The test sees that only if the map reaches an ingress node in time, so it flips with unrelated changes.
+- **`FailoverOfEveryRoleUnderHighLoadKeepsTheStallLimit` has little margin.** Over 56 runs of three builds, its scenario stalled for 6.3 to 10.6 s, and twice for over 10 s. Small chunks then wait for up to 8 s in the stages' run queues.
