@@ -39,3 +39,15 @@ Ordering by time makes a wrong base dangerous, because the newest term always wi
 
 The map has since got a [ballot](bugs/restore/ec4-abandoned-map-branch.md) against both, and a [lineage](bugs/controller/op3-second-map-on-empty-etcd.md),
 because small versions did not keep a new map below the real one.
+
+## The rules
+
+| Rule | Reason |
+| --- | --- |
+| An admin request succeeds once etcd and more than half of the running holders have saved it. | It survives the loss of etcd. A holder that cannot save the map has a failing disk. |
+| A new consumer also needs every running holder of the active sink partitions, or its replacement. | With an older map, it would delete results that this consumer has not read. |
+| No request is taken until ingress and sink have holders. | The absent nodes may have an earlier map. |
+| A new leader changes nothing until half of the holders have reported their map's version. | It notices an old etcd before it edits the map. |
+| If a node has a newer map, the leader waits for all but one node of ingress and of sink, adopts the newest, and advances every epoch. | No epoch is used twice. |
+| A leader's versions start at its wall-clock time, or well above the newest version. If an earlier leader's clock was ahead, that time continues at half speed until it is right again. | No version or consumer identifier is used twice, even after a restore of every disk. |
+| The map's **ballot** rises only once most holders have saved it. A node's map is newer only if its version is higher and its ballot is not lower. | A map that few nodes got cannot replace acknowledged edits, whatever its leader's clock said. |

@@ -50,8 +50,8 @@ double compute_lagging_fraction(const LogReport& report) {
 /// Empty if the node has no fault at present.
 std::string find_fault(const RoleView& view, const HolderDelays& delays, NodeId node) {
   const NodeObservation& observation = view.observations[node];
-  for (uint16_t index = 0; index < observation.reports.size(); ++index) {
-    const auto delay = delays.shards.find({node, index});
+  for (size_t index = 0; index < observation.reports.size(); ++index) {
+    const auto delay = delays.shards.find({node, static_cast<uint16_t>(index)});
     if (!observation.reports[index].disk_error.empty()) {
       return "its disk had an error: " + observation.reports[index].disk_error;
     }
