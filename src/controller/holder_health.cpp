@@ -18,6 +18,8 @@ constexpr Duration kMaxExclusion = 160s;
 constexpr Duration kMinSlowTime = 6s;
 constexpr Duration kUnitDelay = 100ms;
 constexpr double kMaxEvidenceRate = 6;
+/// The rate if the results of all its streams are late, for which a stage may be the cause too.
+constexpr double kBacklogEvidenceRate = 1.5;
 /// A shard is congested without any delay if this part of its load falls behind at the taps.
 constexpr double kMinLaggingFraction = 0.3;
 /// A congested node that carries more than this multiple of the others' load is not slow. The balancer takes its
@@ -36,15 +38,15 @@ ptrdiff_t count_expendable_nodes(ptrdiff_t node_count) {
   return std::max<ptrdiff_t>(std::min(node_count - 2, node_count / 2), 0);
 }
 
-/// The part of a primary's load that falls behind at the taps.
-double compute_lagging_fraction(const LogReport& report) {
+/// The part of a primary's load in the partitions that satisfy `predicate`.
+double compute_load_fraction(const LogReport& report, auto predicate) {
   double total_bytes_per_s = 1;
-  double lagging_bytes_per_s = 0;
+  double matching_bytes_per_s = 0;
   for (const PartitionLoad& load : report.partition_loads) {
     total_bytes_per_s += static_cast<double>(load.bytes_per_s);
-    lagging_bytes_per_s += load.lag != PartitionLag::kNone ? static_cast<double>(load.bytes_per_s) : 0;
+    matching_bytes_per_s += predicate(load) ? static_cast<double>(load.bytes_per_s) : 0;
   }
-  return lagging_bytes_per_s / total_bytes_per_s;
+  return matching_bytes_per_s / total_bytes_per_s;
 }
 
 /// Empty if the node has no fault at present.
@@ -74,10 +76,18 @@ void HolderHealth::Exclusion::start(Duration now, Duration min_duration) {
 
 bool HolderHealth::update(RoleView& view, const std::vector<PartitionInfo>& partitions, Duration now) {
   const Duration elapsed = std::clamp<Duration>(now - std::exchange(now_, now), 0s, kLoadControl.move_interval);
+  const bool is_new_leader = records_.empty() && partitions.front().epoch > 0;
   records_.resize(view.nodes.size());
   const std::vector<NodeId> nodes = view.list_nodes();
   for (const NodeId node : nodes) {
     follow_membership(view, node);
+    // The previous leader may have avoided a node that holds nothing.
+    const auto is_holder = [node](const PartitionInfo& partition) {
+      return std::ranges::any_of(partition.holders, [node](const Holder& holder) { return holder.shard.node == node; });
+    };
+    if (is_new_leader && std::ranges::none_of(partitions, is_holder)) {
+      records_[node].failure.start(now, kFailureExclusion);
+    }
     view.observations[node].is_impaired = !records_[node].fault.empty();
   }
   const HolderDelays delays = attributor_.attribute_delays(view, elapsed);
@@ -168,13 +178,18 @@ void HolderHealth::review_slowness(RoleView& view, const std::vector<PartitionIn
     const LogReport& report = view.get_report(shard);
     // Flow control and admission keep the queue of a saturated primary short. The rest of it is at the taps.
     const bool is_late = report.overload == Overload::kIngress && !view.is_overloaded;
-    const double lagging_fraction = is_late ? 1 : compute_lagging_fraction(report);
+    const auto is_lagging = [](const PartitionLoad& load) { return load.lag != PartitionLag::kNone; };
+    const auto is_backlogged = [&](const PartitionLoad& load) {
+      return view.backlogged_partitions.contains(load.partition);
+    };
+    const double lagging_fraction = is_late ? 1 : compute_load_fraction(report, is_lagging);
     max_delay = std::max(max_delay, delay);
     if (delay > delays.max_delay || lagging_fraction > kMinLaggingFraction) {
       view.congested_shards.insert(shard);
     }
-    if (const double rate = std::max(to_seconds(delay) / unit_delay_s, lagging_fraction * kMaxEvidenceRate);
-        delay > (is_late ? delays.max_delay / 2 : delays.max_delay) && rate > evidence_rate) {
+    const double rate = std::max({to_seconds(delay) / unit_delay_s, lagging_fraction * kMaxEvidenceRate,
+                                  compute_load_fraction(report, is_backlogged) * kBacklogEvidenceRate});
+    if (delay > (is_late ? delays.max_delay / 2 : delays.max_delay) && rate > evidence_rate) {
       evidence_rate = std::clamp(rate, 1.0, kMaxEvidenceRate);
       slowest_shard = shard;
     }

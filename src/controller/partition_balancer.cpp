@@ -17,10 +17,14 @@ constexpr Duration kMoveCost = 40ms;
 constexpr Duration kSinkMoveCost = 400ms;
 /// The accumulated excess decays, so the ripple of a shard that rests at its tolerance starts no move.
 constexpr Duration kExcessLifetime = 2s;
+constexpr Duration kSinkExcessLifetime = 4s;
 
 /// After a new primary, and after a handover or a lag.
 constexpr Duration kCooldownTime = 8s;
 constexpr Duration kPinTime = 30s;
+/// Streams are catching up after a failure for at most this long, while this fraction of the partitions has a backlog.
+constexpr Duration kMaxCatchUpTime = 30s;
+constexpr double kMinBackloggedFraction = 0.1;
 /// By then a lagging stream has tried its holders.
 constexpr Duration kMinLagTime = 4s;
 
@@ -50,6 +54,11 @@ void PartitionBalancer::balance_direction(const RoleView& view, MovePlanner& pla
   const Layout& layout = planner.get_layout();
   std::erase_if(triggers_[direction], [&](const auto& entry) { return !view.is_eligible(entry.first.node); });
   const double level = planner.compute_common_level(direction);
+  // After a failure, moves would take the spare capacity with which the streams catch up.
+  const bool is_catching_up = catch_up_end_time_ > 0s && now_ < catch_up_end_time_ + kMaxCatchUpTime &&
+                              !view.has_reported_overload(Overload::kIngress) &&
+                              static_cast<double>(view.backlogged_partitions.size()) >
+                                  kMinBackloggedFraction * static_cast<double>(histories_.size());
   const bool is_paused = is_stage_overloaded(view);
   const bool are_loads_limited =
       view.load->is_falling || (view.is_overloaded && (view.role == kSinkRole || view.is_downstream_overloaded ||
@@ -63,6 +72,7 @@ void PartitionBalancer::balance_direction(const RoleView& view, MovePlanner& pla
     const bool is_tolerated = planner.has_only_tolerated_load(shard, direction) && !is_congested &&
                               view.get_report(shard).cpu_utilization < kBusyCpuUtilization;
     update_trigger(trigger, view, shard, is_tolerated ? 0 : deviation, 1 / layout.get_full_load(direction));
+    trigger.is_active &= !is_catching_up;
     // In an overload a shard's load is what it could take, so only its own queue or a new shard justifies a move.
     if (is_paused || are_loads_limited) {
       trigger.is_active &= deviation > 0 ? is_congested : trigger.is_joining && !is_paused;
@@ -169,7 +179,8 @@ void PartitionBalancer::update_trigger(Trigger& trigger, const RoleView& view, S
   // A shard with too little load delays nothing itself, so its deviation counts half.
   const double excess = std::max(deviation, -deviation / 2) - tolerance;
   const double cost_s = to_seconds(view.role == kSinkRole ? kSinkMoveCost : kMoveCost);
-  const double rate = excess - trigger.excess_s / to_seconds(kExcessLifetime);
+  const double rate =
+      excess - trigger.excess_s / to_seconds(view.role == kSinkRole ? kSinkExcessLifetime : kExcessLifetime);
   trigger.excess_s = std::clamp(trigger.excess_s + rate * to_seconds(kLoadControl.move_interval), 0.0, 2 * cost_s);
   trigger.is_joining |= view.observations[shard.node].max_level < 1;
   trigger.is_joining &= deviation < 0 && (excess > 0 || trigger.is_active);

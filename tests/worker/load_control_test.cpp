@@ -58,7 +58,7 @@ TEST(MovePlannerTest, EachMoveOfALightStreamUsesAFixedPartOfTheBudget) {
 TEST(MovePlannerTest, OneHeavyStreamMovesInsteadOfHundredsOfLightOnes) {
   std::vector<double> fractions(1801, 0.0005);
   fractions.front() = 0.1;
-  EXPECT_THAT(run_planner({.excess_fraction = 0.105}, fractions, 1500ms), testing::ElementsAre(0));
+  EXPECT_THAT(run_planner({.excess_fraction = 0.105}, fractions, 8s), testing::ElementsAre(0));
 }
 
 TEST(MovePlannerTest, StreamsThatAreLeavingCountAgainstTheExcess) {
@@ -82,7 +82,7 @@ TEST(MovePlannerTest, OnlyStreamLeavesAShardWhoseShareIsFarSmaller) {
 TEST(MovePlannerTest, HeavyStreamStaysIfLightOnesCanRemoveTheExcess) {
   std::vector<double> fractions(86, 0.01);
   fractions.front() = 0.15;
-  const std::vector<size_t> indexes = run_planner({.excess_fraction = 0.205, .max_stream_fraction = 1}, fractions, 1s);
+  const std::vector<size_t> indexes = run_planner({.excess_fraction = 0.205, .max_stream_fraction = 1}, fractions, 3s);
   EXPECT_THAT(indexes, testing::AllOf(testing::SizeIs(20), testing::Not(testing::Contains(0))));
 }
 
