@@ -127,7 +127,7 @@ def test_credentials_over_tls(start_cluster, capture, tmp_path):
     assert follower.returncode == ExitCode.ACCESS_DENIED
 
 
-def test_admin_api_guards_and_metrics(start_cluster):
+def test_admin_api_guards_and_metrics(start_cluster, capture):
     cluster = start_cluster("", *SMALL)
     for path, body, credential, status in [
         ("/status", None, "", 403),
@@ -142,6 +142,10 @@ def test_admin_api_guards_and_metrics(start_cluster):
     assert cluster.request("ingress-0", "/readyz", credential="") == {"is_ready": True}
 
     cluster.run("consumer", "create", "reader")
+    # A tenant's metrics exist while it has an open stream.
+    tap = cluster.start("send", "-", stdin=subprocess.PIPE)
+    tap.stdin.write(capture.read_bytes())
+    tap.stdin.flush()
     alert_rules = (SOURCE_DIRECTORY / "examples/prometheus_alerts.yml").read_text()
 
     def has_all_metrics():
@@ -150,6 +154,8 @@ def test_admin_api_guards_and_metrics(start_cluster):
         return set(re.findall(r"eagerpipe_\w+", alert_rules)) <= set(re.findall(r"eagerpipe_\w+", metrics))
 
     wait_until(has_all_metrics, "every metric of the alert rules is served")
+    tap.stdin.close()
+    assert tap.wait(timeout=60) == 0
 
 
 def test_stream_commands_and_pipeline_apply(start_cluster, capture, tmp_path):

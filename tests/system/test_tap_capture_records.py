@@ -149,6 +149,10 @@ def test_removed_file_that_another_host_has_sent_is_no_drop(cluster: Cluster, di
     cluster.down()
     tap = cluster.start("send", "--follow", "--spool-bytes", 65_536, *make_other_host_arguments(directory))
     wait_until(lambda: list_segments(tmp_path / "other", names[0]), "the first file is partly spooled")
+    wait_until(
+        lambda: any(b"0.pcap" in path.read_bytes() for path in (tmp_path / "other").rglob("files")),
+        "the ledger has the first file",
+    )
     tap.kill()
     tap.wait()
     cluster.up()
