@@ -129,3 +129,4 @@ identifier by which other notes cite it.
 - [Why generated scenarios fail](generated-scenario-failures.md)
 - [A simulator seed fails at the limit of the quarantine rate](simulator-many-poison-chunks.md)
 - [Three errors of the simulator's checks](simulator-check-errors.md)
+- [What rare schedules of three holders have shown](rare-schedules.md)

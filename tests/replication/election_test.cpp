@@ -179,6 +179,20 @@ TEST_F(ElectionTest, DeposedPrimaryCommitsAndProvesNothingAndThenReclaimsThePart
   EXPECT_EQ(get_counter(kPrimary, "entry_count"), 10U);
 }
 
+TEST_F(ElectionTest, FormerStandbyFetchesAPayloadThatMayHaveCommitted) {
+  ASSERT_TRUE(commit_entries(kPrimary, 3));
+  // The followers get the next entry, and cannot tell that the primary has not synced it.
+  cluster_.get_process(kPrimary).disk.set_faults({12s});
+  EXPECT_FALSE(commit_entries(kPrimary, 1, 250ms));
+  ASSERT_EQ(get_counter(kStandby, "absent_payload_count"), 4U);
+  lose_disk(kPrimary);
+  cluster_.change_holders(0, {cluster_.make_holder(kStandby), cluster_.make_holder(kBackup)});
+  cluster_.publish_map();
+  ASSERT_TRUE(wait_until_leading(kStandby));
+  EXPECT_EQ(get_counter(kStandby, "entry_count"), 4U);
+  EXPECT_EQ(get_counter(kStandby, "absent_payload_count"), 0U);
+}
+
 TEST_F(ElectionTest, CandidateAwaitsNoEntryFromAVoterWhoseDiskHasStalled) {
   ASSERT_TRUE(commit_entries(kPrimary, 2));
   cluster_.get_process(kPrimary).disk.set_faults({12s});
