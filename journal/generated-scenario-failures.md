@@ -104,3 +104,6 @@ With grants and three holders, 23 of the 140 seeds from 41,000,000 missed it. Th
 In seed 41000036, one pause leaves all ingress ports full for 30 s while 130 of 205 Mb/s are delivered; substitutions and handovers continue throughout.
 The long stalls have two kinds. In 41000203, two of four ingress nodes have 2% of their port rate, and partitions stay on them. In 41000269, new streams are excess traffic at
 congested stages, where nothing raises the priority of a chunk that has waited.
+
+Afterwards, 17 of 124 new seeds from 52,000,000 missed the 80%, so **no gain is shown**, and the goal of 1% is far off. The longest stall was 10.29 s. Of the first 17 misses, 16 miss the old check too;
+the seeds that pass were not judged by it.
