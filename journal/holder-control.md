@@ -14,7 +14,7 @@ versions have the same balancer.
 
 | Placement | p99, small streams | p99, elephants | Longest stall | Moves in the last 10 s |
 | --- | --- | --- | --- | --- |
-| Equal bytes (`experiments/byte_driven_holders`) | 13.6 s | 21.5 s | 24.9 s | 815 |
+| Equal bytes | 13.6 s | 21.5 s | 24.9 s | 815 |
 | **Chosen:** weights from the standing delay | 70 ms | 76 ms | 1.3 s | 0 |
 
 The whole scenario passed on simulated seeds 11 to 13: 58 to 64 ms, 64 to 79 ms for elephants, and 0 to 16 late partition moves. The

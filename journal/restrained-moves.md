@@ -1,6 +1,6 @@
 # Moves that cannot add to a shortage
 
-This replaces the balancer and parts of the diagnosis of [holder-control.md](holder-control.md) and [remedy-cost.md](remedy-cost.md).
+[avoided-holders.md](avoided-holders.md) has since removed the weights and probes. This replaces the balancer and parts of the diagnosis of [holder-control.md](holder-control.md) and [remedy-cost.md](remedy-cost.md).
 
 ## Problem
 
