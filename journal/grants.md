@@ -90,6 +90,9 @@ the pairs are not like for like. On 4 cores, with 3 ingress nodes, they are.
 | 4 cores, 6 Gb/s offered | 2.7; 16 s | 4.2; 4.7 s |
 | 4 cores, all taps return after 20 s | 2.2 at first; 19 s | 2.8; 5.4 s |
 
+The runs on 32 cores precede the rules for the window's size and for returning taps below, and had two rules that were rejected later. On 4 busy cores, the final code gives 4.4 Gb/s
+and 3.7 s in the overload. After the outage it gives about 1.8 Gb/s for 8 s and then 3, with a stall of 8.9 s.
+
 The guess was that ingress refused too little for lack of a CPU signal. A trace showed three causes.
 
 | Cause | Change | Gain on 4 cores, cumulative |
