@@ -70,6 +70,7 @@ identifier by which other notes cite it.
 - [The map's history after a restore of etcd](map-history.md)
 - [Partition placement and moves](partition-placement.md)
 - [Impaired and avoided holders, and each rule that moves load](avoided-holders.md)
+- [The rules of moves](placement-rules.md)
 - [Moves that cannot add to a shortage](restrained-moves.md)
 - [Weights for ingress and sink](holder-control.md)
 - [Remedies that wait for their cost](remedy-cost.md)
