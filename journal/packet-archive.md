@@ -88,3 +88,9 @@ The walk of the record headers takes another 2 to 3%, or 0.05 core-s/GB, **also 
 
 `experiments/packet_archive/main_job.sh` compares the main job with and without an archive and a query. Its only attempt gave no result: the VM's host withheld 7 to 13 cores, and every run timed out, those without an
 archive too. A ring that is still filling was not measured on a disk.
+
+A second attempt, of three rounds in five modes at 14 Gb/s, failed in the same way: the host withheld 4 to 7 cores, and all runs collapsed. A fiftieth of the main job on two cores, with real-time
+priority for the readers too, had a p99 of 30 to 46 ms without an archive, and of 45 to 93 ms beside a filtering query that never paused (three alternating runs).
+
+With the nodes' filter, on two shared cores of a busy VM, in single runs at 4 and 20 GB: a short flow took 0.077 and 0.087 s (median; at most 0.35 and 0.27), against 2.8 and 48 s for `tcpdump -r`. A bulk read reached
+448 and 414 MB/s, which is 38 and 33% of the disk's rate, and so below the half that three cores had reached.

@@ -43,6 +43,18 @@ An index file is written again with its remaining blocks at their old offsets. A
 A disk that returns after a year, a tombstone that answers "already sent", and an export's keys would each mix two customers of one name, and a credential carries only the name.
 Retiring it makes every one of these checks a lookup, with no clock. It costs 30 bytes in the nodes' map.
 
+## Measurements
+
+| Check | Result |
+| --- | --- |
+| Simulated, ten times the quota on six shards, from one stream to 40, with chunks of 2 to 600 kB | Within 7% of the quota over 20 s. No byte is discarded, and the other tenant gets no busy reply. |
+| Real processes on two cores, 200 Mb/s of the main job's mix, three alternating runs: p99 without and with a tenant at ten times its quota | Small streams: 31, 32, 30 against 30, 32, 36 ms. Elephants: 30, 46, 46 against 44, 63, 37 ms. |
+| A tap of 0.3.0: four files, 24 MB, with 2 MB/s and two streams | 13.4 s, with all results |
+| 300 simulated deletions, each with a late node and power losses during the erasure | No marker remains, and no other chunk is lost |
+| `experiments/packet_archive/erasure_time.sh`: two nodes on one disk, each with an archive of 4 GB | 8.6 s, one run |
+
+**The main job at full rate is not measured with a quota,** for the reason that [the archive's note](packet-archive.md#cost) gives. Nor is the latency of other tenants during an erasure.
+
 ## Wrong guesses
 
 - Releasing unread results broke the sink's accounts, which assumed that only read ones are trimmed. Two of three sinks failed a check in the first run on real processes.
