@@ -1,6 +1,6 @@
 # What rare schedules of three holders have shown
 
-About 190,000 new schedules of the cluster ran on successive commits, a quarter each with `--archive` and `--busy-shards`. Five failed.
+213,000 new schedules of the cluster ran on successive commits, a quarter each with `--archive` and `--busy-shards`. Four failed.
 Two seeds were known before, and one failed among those of the planted bugs.
 
 | Seed | Cause | Remedy |
