@@ -28,7 +28,7 @@ constexpr Duration kReconnectInterval = 500ms;
 }
 
 SocketAddress require_address(const Address& address) {
-  const SocketAddress resolved = resolve_address(address);
+  SocketAddress resolved = resolve_address(address);
   if (resolved.error != nullptr) {
     throw_socket_error("resolve", address, resolved.error);
   }
