@@ -269,3 +269,18 @@ The checkpoints were earlier [measured](data-path-cost.md) to cost 2% of the CPU
 varied from 1.5 to 4.6 s with the machine's load, which hid every difference.
 
 Not tried: ejecting a silent stage node sooner. The watchdog must first report a slow call, and the map change takes almost as long.
+
+## The weight of a backlog
+
+When a node of every role fails beside ports that are then 91% busy, the longest stall exceeded 10 s in 2 of 60 seeds. Its chunks waited in the stages, beside the backlogs of streams that already
+had a new result. Cells are the mean and the highest stall in seconds, over the same seeds of `FailoverOfEveryRoleUnderHighLoadKeepsTheStallLimit`'s scenario.
+
+| Change | Mean | Highest |
+| --- | --- | --- |
+| `backlog_weight_factor` of 1 | 7.63 | 11.2 |
+| 0.5, as before | 7.54 | 10.3 |
+| **0.2** | 7.18 | 9.3 |
+| 0.1 | 7.14 | 9.5 |
+| 0.5, and a `max_replay_time` of 0.8 s instead of 2 | 7.53 | 10.6 |
+
+Wrong guesses, on 24 seeds: 12, 24 or 100 recovery slots instead of 48 give means of 7.4 against 7.5, and only change which seeds are slow. The slow seeds do not move more partitions.

@@ -324,4 +324,4 @@ What limits the next factor of ten, extrapolated:
 
 - **A leader whose port is nearly full declares nodes down.** In `SendsFirstMapsThroughASlowPortWithoutLosingANode`, 200 nodes share 4 Mb/s. With 2 of 24 map sizes, a node was silent for 1.2 to 1.6 s on an open link,
   8 to 10 s after the start. Each map version makes every holder send a further heartbeat, which is the suspect. The test sees that only if the map reaches an ingress node in time, so it flips with unrelated changes.
-- **`FailoverOfEveryRoleUnderHighLoadKeepsTheStallLimit` has little margin.** Over 56 runs of three builds, its scenario stalled for 6.3 to 10.6 s, and twice for over 10 s. Small chunks then wait for up to 8 s in the stages' run queues.
+- **`FailoverOfEveryRoleUnderHighLoadKeepsTheStallLimit` has little margin.** Over 56 runs of three builds, its scenario stalled for 6.3 to 10.6 s, and twice for over 10 s. Small chunks then wait for up to 8 s in the stages' run queues. [A lower weight for backlogs](recovery.md#the-weight-of-a-backlog) has since removed those over 10 s.

@@ -97,7 +97,7 @@ struct LoadControl {
   Duration max_replay_time = 2s;
   /// Beyond that, a recovering stream has this fraction of its established rate as its weight, so that every stream
   /// gets a new result before heavy ones drain their backlogs.
-  double backlog_weight_factor = 0.5;
+  double backlog_weight_factor = 0.2;
   /// A stream's traffic counts as established up to this multiple of its established rate.
   double established_rate_tolerance = 1.25;
   /// A backlog is a stage's shortage only above this utilization. Below it, placement is the remedy.
