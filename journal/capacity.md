@@ -730,3 +730,49 @@ delay exceeded its limit. No run on either VM reported a lost, repeated, reorder
 
 0.2.0 took 0.90 of the baseline's CPU time, which **misses the target of 0.5**, and [batching](event-batching.md#a-latency-budget-per-link)
 made its **latency 1.8 times as high**.
+
+## Earlier figures of 0.4.0
+
+These runs took 12 s, with ingress logs of 3 GiB.
+
+Commit `3b846fef` and 0.3.0 each use their own topology file, sink logs of 1 GiB, and a build without profile-guided optimization.
+Elephants are the 40 heaviest streams.
+
+| Highest load that passes, in steps of 2 Gb/s | 0.4.0 | 0.3.0 |
+| --- | --- | --- |
+| Gb/s in each round | 16, 18, 16 | 14, 14, under 14 |
+
+**At 18 Gb/s, 0.4.0 collapsed in four of six runs** on two VMs: 9 to 17% of the chunks got busy replies, and the p99 was 5 to 7 s.
+At 16 Gb/s, 0.3.0 delivers the load, with an elephant p99 of 104 to 170 ms. [A noisier VM](data-path-cost.md#against-the-baseline-with-three-holders) gave worse figures for both.
+
+### CPU time and latency at equal load
+
+| At 14 Gb/s | 0.4.0 | 0.3.0 |
+| --- | --- | --- |
+| Core-s/GB, with controllers and etcd | 7.8 (7.8-7.9) | 7.4 (6.9-7.5) |
+| Of that, ingress | 3.7 (3.7-3.8) | 3.6 (3.5-3.7) |
+| Reassembly | 2.17 (2.15-2.18) | 2.10 (1.95-2.12) |
+| The other three stages | 1.06 (1.04-1.06) | 0.87 (0.78-0.89) |
+| Sink | 0.73 (0.73-0.75) | 0.61 (0.58-0.64) |
+| p50 ms | 17 (17-17) | 39 (38-40) |
+| p99 ms | 38 (38-39) | 61 (60-65) |
+| Elephant p99 ms | 59 (56-75) | 94 (77-115) |
+
+The median latency is less than half that of 0.3.0, and the **CPU time is 6% higher**.
+
+### On a contended VM, and with TLS
+
+The later commit `170fed9f` alternated with 0.3.0 in three rounds, while the host withheld 1.2 to 1.9 cores.
+On a nearly idle VM, `8993bce7` passed 16 Gb/s in two of three rounds, and 0.3.0 in one; the third had an elephant p99 of 152 ms.
+
+| Load | 0.4.0 | 0.3.0 |
+| --- | --- | --- |
+| 14 Gb/s: rounds that passed | 2 | 0 |
+| Core-s/GB | 7.9, 8.1, 9.1 | A collapse, 8.0, 8.5 |
+| p50 ms | 17, 18, 27 | A collapse, 42, 46 |
+| 18 Gb/s | One run: delivered, with 1.4% busy replies and a p99 of 453 ms | Collapsed three times |
+| 20 Gb/s | Collapsed three times | |
+| TLS, 10 Gb/s; one run, without contention | Delivered, with an elephant p99 of 114 ms; 11.7 core-s/GB | 9.4 delivered, with a p99 of 4.6 s; 13.7 |
+| TLS, 12 Gb/s; the same | Delivered, with 1% busy replies and a p99 of 213 ms | 11.0 delivered, with a p99 of 5.8 s |
+
+With TLS, 0.3.0 had eight tap processes instead of four, so both load generators had similar numbers of threads.

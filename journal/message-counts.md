@@ -53,4 +53,4 @@ Longer batches near saturation, in single runs at 24 Gb/s on a quiet Zen 3 VM, w
 ## What stands in the way
 
 A saturated ingress shard has the same profile by function as a healthy one, but handles half as many bytes. Its backlog outgrows the forward cache: it reads 58% of its output back from the log, recomputes checksums over a third as many bytes, and
-compacts live chunks. Meanwhile thousands of streams and partitions move. So the capacity is the load at which no shard saturates for more than about a second, in the warm-up or when the host withholds a CPU.
+compacts live chunks. Meanwhile thousands of streams and partitions move. [Grants](grants.md) now keep that backlog at the taps, so goodput holds, but the busy replies fail the scenario. So the capacity is the load at which no shard saturates for more than about a second, in the warm-up or when the host withholds a CPU.

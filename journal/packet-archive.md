@@ -94,3 +94,6 @@ priority for the readers too, had a p99 of 30 to 46 ms without an archive, and o
 
 With the nodes' filter, on two shared cores of a busy VM, in single runs at 4 and 20 GB: a short flow took 0.077 and 0.087 s (median; at most 0.35 and 0.27), against 2.8 and 48 s for `tcpdump -r`. A bulk read reached
 448 and 414 MB/s, which is 38 and 33% of the disk's rate, and so below the half that three cores had reached.
+
+On a quiet Zen 3 VM, the main job then took 7.67, 7.51 and 7.54 core-s/GB without an archive, and 11.49, 8.05 and 8.03 with a full one. The first of those collapsed, which was not traced. So the archive costs 7%.
+`experiments/packet_archive/ingress_cost.sh`, which sends chunks of 175 kB to three ingress nodes, had predicted 3%: 2.23 (1.92-2.48) against 2.00 (1.70-2.10) core-s/GB in seven rounds.

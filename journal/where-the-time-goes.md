@@ -2,9 +2,21 @@
 
 This entry is about one machine. [The full size](full-size.md) has its own.
 
+## At the capacity
+
+`1901eab6` at 32 Gb/s on an idle Zen 5 VM with 32 vCPUs, in one run of 14 s that passed. A typical chunk took 17 ms, and the slowest 1% from 32 ms.
+
+| | Ingress | Reassembly | Decode | Features; classification | Sink | Generator |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cores after the warm-up | 7.3 | 4.8 | 0.9 | 0.5; 0.5 | 1.3 | 3.0 |
+| The busiest shard: in the warm-up; afterwards | 71%; 71% | 71%; 48% | 93%; 31% | | 66%; 45% | |
+
+That is 19 of the 32 cores, or 4.6 core-s/GB with the generator. The limit below was counted on slower cores. At 36 Gb/s, all three runs got busy replies. At 40 Gb/s without admission,
+the small streams had a p99 of 86 ms and the elephants 481, with the busiest ingress shard at 94%. So admission's reaction to a short saturation comes first, and one ingress shard's CPU time next.
+
 ## 0.4.0 against 0.3.0
 
-Busy cores by role for `kinsale` at 14 Gb/s, as the median of three alternating runs of 12 s on one 32-vCPU VM. [The manual](../docs/performance.md#the-main-job) has the method and the ranges.
+Busy cores by role for `kinsale` at 14 Gb/s, as the median of three alternating runs of 12 s on one 32-vCPU VM. [Capacity](capacity.md#earlier-figures-of-040) has the method and the ranges.
 
 | | 0.3.0, `ad1fa52a` | `3b846fef` | The same with two holders |
 | --- | --- | --- | --- |
