@@ -69,10 +69,11 @@ json wait_for_nodes(const AdminClient& client, const AdminClient& new_client, co
   }
 }
 
-void retire_secrets(const AdminClient& client, size_t generation, Duration overlap) {
-  const json answer = client.call_controller(
-      "retire_secrets",
-      {{"generation", generation}, {"overlap_s", std::chrono::ceil<std::chrono::seconds>(overlap).count()}});
+void retire_secrets(const AdminClient& client, size_t generation, Duration overlap, bool may_extend) {
+  const json answer =
+      client.call_controller("retire_secrets", {{"generation", generation},
+                                                {"overlap_s", std::chrono::ceil<std::chrono::seconds>(overlap).count()},
+                                                {"extend", may_extend}});
   print_diagnostic("credentials of secrets before generation {} expire by {}; `credential renew` replaces them\n",
                    generation, format_wall_time(answer.at("expiry_time_s")));
 }
@@ -107,7 +108,7 @@ void rotate_secret(const std::filesystem::path& directory, Duration overlap, Dur
   const json summary = wait_for_nodes(client, new_client, cluster_file, timeout);
   write_private_file(directory / kClientFile, absl::StrReplaceAll(read_file(directory / kClientFile), replacements));
   std::this_thread::sleep_for(kLinkRenewalTime);
-  retire_secrets(new_client, authority.get_generation(), overlap);
+  retire_secrets(new_client, authority.get_generation(), overlap, /*may_extend=*/false);
   for (const json& node : list_nodes(summary, {"down"})) {
     print_diagnostic("node {} is down, and can return only with the present {}\n", node.at("name").get<std::string>(),
                      cluster_file.string());
@@ -120,7 +121,7 @@ void set_secret_overlap(const std::filesystem::path& cluster, Duration overlap) 
   if (generation == 0) {
     throw Error(ExitCode::kBadInput, "the cluster has no previous secret; `secret rotate` has not finished");
   }
-  retire_secrets(client, generation, overlap);
+  retire_secrets(client, generation, overlap, /*may_extend=*/true);
 }
 
 std::string format_wall_time(int64_t time_s) {

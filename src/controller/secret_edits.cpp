@@ -20,11 +20,13 @@ nlohmann::json retire_secrets(ClusterMap& map, const nlohmann::json& arguments, 
                 fmt::format("generation is {}; expected at least {}", generation, std::max<size_t>(times.size(), 1)));
   }
   times.resize(generation, expiry_time_s);
-  times.back() = expiry_time_s;
+  if (arguments.value("extend", false)) {
+    times.back() = expiry_time_s;
+  }
   for (int64_t& time_s : times) {
     time_s = std::min(time_s, expiry_time_s);
   }
-  return {{"map_version", ++map.version}, {"expiry_time_s", expiry_time_s}};
+  return {{"map_version", ++map.version}, {"expiry_time_s", times.back()}};
 }
 
 nlohmann::json list_refusals(const ClusterMap& map) {

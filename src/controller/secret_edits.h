@@ -8,7 +8,8 @@
 
 namespace eagerpipe {
 
-/// Makes the secrets before `generation` expire in `overlap_s`. Only the newest of them can be given more time.
+/// Makes the secrets before `generation` expire within `overlap_s`. Only `extend` postpones an expiry, and only that of
+/// the newest of them, so a rotation that the client repeats after a lost reply changes nothing.
 nlohmann::json retire_secrets(ClusterMap& map, const nlohmann::json& arguments, int64_t wall_time_s);
 
 /// All that `map` says against credentials.

@@ -159,7 +159,10 @@ def test_node_stops_if_its_map_has_retired_its_secret(cluster: Cluster, tmp_path
     middle_path = issue_credential(cluster, "consumer", "middle")
     cluster.run("secret", "rotate", "--overlap-s", 3600)
     # The second rotation has also shortened the first one's overlap.
-    assert len({entry["expiry_time"] for entry in list_credentials(cluster).values()}) == 1
+    credentials = list_credentials(cluster)
+    assert len({entry["expiry_time"] for entry in credentials.values()}) == 1
+    cluster.run("secret", "expire", "--overlap-s", 7200)
+    assert [entry == credentials[key] for key, entry in list_credentials(cluster).items()] == [True, False]
     assert (read_as(old_path), read_as(middle_path)) == (0, 0)
     cluster.kill("ingress-1")
     node = start_node(cluster, "ingress-1", f"node.cluster_file={old_file}")
