@@ -11,7 +11,7 @@ import time
 import tomllib
 import urllib.request
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack
 from enum import IntEnum
 from pathlib import Path
@@ -25,6 +25,7 @@ PROGRAM = BUILD_DIRECTORY / "eagerpipe"
 TIMEOUT_S = 120
 DEFECT_REPORT = re.compile(r"^.*(?:check failed|Sanitizer|runtime error).*", re.MULTILINE)
 CRASH_SIGNALS = (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV)
+HAS_FAILED = pytest.StashKey[bool]()
 # These wait for about a minute or more, so a late start would prolong a parallel run.
 LONG_TESTS = {
     "test_exporter_keeps_its_links_during_a_commit_of_40_seconds",
@@ -48,6 +49,18 @@ class ExitCode(IntEnum):
 
 def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
     items.sort(key=lambda item: item.originalname not in LONG_TESTS)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item: pytest.Function) -> Generator[None, Any, None]:
+    """Keeps only the files of failed tests, because those of a whole run take over 10 GB."""
+    report = (yield).get_result()
+    item.stash[HAS_FAILED] = report.failed or item.stash.get(HAS_FAILED, False)
+    if report.when == "teardown" and not item.stash[HAS_FAILED] and "tmp_path" in (item.funcargs or {}):
+        directory = item.funcargs["tmp_path"]
+        shutil.rmtree(directory, ignore_errors=True)
+        # A later test would otherwise get the same path.
+        directory.mkdir(exist_ok=True)
 
 
 def get_sanitizer_flags() -> str:
