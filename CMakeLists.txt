@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(eagerpipe VERSION 0.3.0 LANGUAGES C CXX)
+project(eagerpipe VERSION 0.4.0 LANGUAGES C CXX)
 
 option(EAGERPIPE_FUZZ "Build the libFuzzer targets in tests/fuzz" OFF)
 option(EAGERPIPE_LTO "Use link-time optimization in release builds; OFF shortens incremental builds" ON)
