@@ -22,11 +22,20 @@ foreach(package libabsl-dev libboost1.81-dev libcereal-dev libcli11-dev libcpp-h
     libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev prometheus-cpp-dev)
   install(FILES /usr/share/doc/${package}/copyright DESTINATION share/doc/eagerpipe/licenses/${package} OPTIONAL)
 endforeach()
-# The pages link to these directories and to load_control.h.
+# The pages link to these directories, and to single files of the others.
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples ${PROJECT_SOURCE_DIR}/clients
   ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/journal ${PROJECT_SOURCE_DIR}/experiments
   DESTINATION share/doc/eagerpipe PATTERN __pycache__ EXCLUDE)
-install(FILES ${PROJECT_SOURCE_DIR}/src/base/load_control.h DESTINATION share/doc/eagerpipe/src/base)
+file(GLOB pages ${PROJECT_SOURCE_DIR}/docs/*.md)
+foreach(page ${pages})
+  file(READ ${page} text)
+  string(REGEX MATCHALL "\\(\\.\\./(bench|src|stages)/[^)#]+" links "${text}")
+  list(TRANSFORM links REPLACE "^\\(\\.\\./" "")
+  foreach(path ${links})
+    cmake_path(GET path PARENT_PATH directory)
+    install(FILES ${PROJECT_SOURCE_DIR}/${path} DESTINATION share/doc/eagerpipe/${directory})
+  endforeach()
+endforeach()
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/scenarios ${PROJECT_SOURCE_DIR}/bench/topologies DESTINATION share/eagerpipe)
 
 find_program(etcd_program etcd REQUIRED)
