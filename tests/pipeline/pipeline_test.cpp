@@ -3,11 +3,11 @@
 #include <nlohmann/json.hpp>
 
 #include "base/paced_snapshot.h"
-#include "capture/chunk_cutter.h"
 #include "eagerpipe/stage_testing.h"
 #include "pipeline/local_pipeline.h"
 #include "pipeline/pipeline_config.h"
 #include "pipeline/stage_registry.h"
+#include "tests/lanes/lane_captures.h"
 #include "tests/reassembly/capture_builder.h"
 #include "traffic/traffic_generator.h"
 
@@ -27,21 +27,6 @@ std::string generate_capture(uint64_t seed) {
     generator.generate(MutableByteView(capture).subspan(index * kChunkBytes, kChunkBytes));
   }
   return std::string(to_text(capture));
-}
-
-std::vector<TestChunk> cut_capture(const std::string& capture, uint32_t chunk_bytes) {
-  ChunkCutter cutter(chunk_bytes);
-  cutter.append(to_bytes(capture));
-  cutter.finish();
-  std::vector<TestChunk> chunks;
-  while (const auto chunk = cutter.take_chunk()) {
-    chunks.push_back({{.sequence = chunks.size(),
-                       .offset = chunk->offset,
-                       .byte_count = static_cast<uint32_t>(chunk->bytes.size()),
-                       .is_last = chunk->is_last},
-                      std::string(to_text(chunk->bytes))});
-  }
-  return chunks;
 }
 
 std::vector<TestChunk> run_pipeline(std::vector<TestChunk> chunks, const PipelineSpec& spec = make_default_pipeline()) {

@@ -110,6 +110,7 @@ class Cluster:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.background_processes: list[subprocess.Popen[Any]] = []
+        self._credential_count = 0
         self._accounted_pids: set[int] = set()
         self._exit_counts: Counter[str] = Counter()
         self._allowed_exit_counts: Counter[str] = Counter()
@@ -194,6 +195,13 @@ class Cluster:
     def get_client_config(self) -> dict[str, Any]:
         return tomllib.loads((self.directory / "client.toml").read_text())
 
+    def issue_credential(self, kind: str, tenant: str = "acme", *options: str) -> Path:
+        """Returns a new client file beside the cluster's directory."""
+        self._credential_count += 1
+        path = self.directory.with_name(f"{self.directory.name}-{kind}-{self._credential_count}.toml")
+        path.write_text(self.run("credential", "issue", "--kind", kind, "--tenant", tenant, *options).stdout)
+        return path
+
     def request(self, name: str, path: str, body: object = None, credential: str | None = None) -> Any:
         """Calls a node's admin API, with POST if there is a body. Raises urllib.error.HTTPError."""
         config = self.get_client_config()
@@ -273,3 +281,10 @@ def capture(tmp_path: Path) -> Path:
     path = tmp_path / "capture.pcap"
     run_eagerpipe("generate", "--bytes", 2_000_000, path)
     return path
+
+
+@pytest.fixture
+def directory(tmp_path: Path) -> Path:
+    """An empty input directory for `send`."""
+    (tmp_path / "captures").mkdir()
+    return tmp_path / "captures"

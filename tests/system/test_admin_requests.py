@@ -12,12 +12,6 @@ from conftest import Cluster, ExitCode, run_eagerpipe, wait_until
 from stream_results import SMALL_CLUSTER
 
 
-def issue_reader(cluster: Cluster, tenant: str) -> Path:
-    path = cluster.directory.with_name(f"{tenant}.toml")
-    path.write_text(cluster.run("credential", "issue", "--kind", "consumer", "--tenant", tenant).stdout)
-    return path
-
-
 def test_tenant_uses_a_consumer_only_as_its_owner(
     start_cluster: Callable[..., Cluster], capture: Path, tmp_path: Path
 ) -> None:
@@ -25,7 +19,7 @@ def test_tenant_uses_a_consumer_only_as_its_owner(
     cluster.run("consumer", "create", "archive")
     cluster.run("send", capture)
     line_count = len(cluster.read_results(1))
-    reader = issue_reader(cluster, "default")
+    reader = cluster.issue_credential("consumer", "default")
     export = ("export", "--cluster", reader, "--consumer", "archive", "--once", "--to", tmp_path / "output")
     delete = ("consumer", "delete", "--cluster", reader, "archive")
 

@@ -76,8 +76,7 @@ def test_administrator_exports_every_tenant_and_a_scope_never_changes(start_clus
     cluster = start_cluster(SMALL_CLUSTER)
     destination, read_events = select_destination(request, tmp_path, kind)
     for tenant in ("acme", "globex"):
-        client_path = tmp_path / f"{tenant}.toml"
-        client_path.write_text(cluster.run("credential", "issue", "--kind", "tap", "--tenant", tenant).stdout)
+        client_path = cluster.issue_credential("tap", tenant)
         run_eagerpipe("send", "--cluster", client_path, generate_capture(tmp_path / tenant, 100_000))
     expected = group_by_stream(cluster.read_results(2, "--all-tenants"))
     assert "created consumer archive for all tenants" in export_once(cluster, destination)
@@ -445,8 +444,7 @@ def test_exporter_exits_after_a_restore_of_its_directory_and_its_next_run_fills_
 def test_new_consumer_name_continues_a_destination(start_cluster, tmp_path, request, kind):
     cluster = start_cluster(SMALL_CLUSTER)
     destination, read_events = select_destination(request, tmp_path, kind)
-    client_path = tmp_path / "acme.toml"
-    client_path.write_text(cluster.run("credential", "issue", "--kind", "tap", "--tenant", "acme").stdout)
+    client_path = cluster.issue_credential("tap", "acme")
     run_eagerpipe("send", "--cluster", client_path, generate_capture(tmp_path / "acme", 100_000))
     send_stream(cluster, "a")
     export_once(cluster, destination, "--tenant", "default")

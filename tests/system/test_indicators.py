@@ -89,8 +89,7 @@ def test_each_tenant_has_its_own_sets(cluster: Cluster, tmp_path: Path) -> None:
     capture.write_bytes(PCAP_HEADER + build_queries(0))
 
     def send_as(tenant: str, stream_name: str) -> list[str]:
-        client = tmp_path / "client.toml"
-        client.write_text(cluster.run("credential", "issue", "--kind", "tap", "--tenant", tenant).stdout)
+        client = cluster.issue_credential("tap", tenant)
         run_eagerpipe("send", "--cluster", client, "--stream", stream_name, capture)
         return list_matches(cluster.read_results(1, "--tenant", tenant, "--stream", stream_name))
 

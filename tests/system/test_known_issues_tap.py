@@ -47,12 +47,6 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     return start_cluster(SMALL_CLUSTER)
 
 
-@pytest.fixture
-def directory(tmp_path: Path) -> Path:
-    (tmp_path / "captures").mkdir()
-    return tmp_path / "captures"
-
-
 def send_pipe(cluster: Cluster, names: list[str], *options: object) -> None:
     cluster.run("send", *options, "-", input=build_capture(names), text=False, check=False)
 

@@ -97,15 +97,14 @@ def test_credentials_over_tls(start_cluster, capture, tmp_path):
     cluster = start_cluster("cluster.tls = true", *SMALL)
     cluster.run("status")
 
-    def issue(kind, tenant):
-        path = tmp_path / f"{kind}-{tenant}.toml"
-        path.write_text(cluster.run("credential", "issue", "--kind", kind, "--tenant", tenant).stdout)
-        return path
-
     def run_as(path, *arguments):
         return run_eagerpipe(*arguments, "--cluster", path, check=False)
 
-    tap, reader, stranger = issue("tap", "acme"), issue("consumer", "acme"), issue("consumer", "other")
+    tap, reader, stranger = (
+        cluster.issue_credential("tap", "acme"),
+        cluster.issue_credential("consumer", "acme"),
+        cluster.issue_credential("consumer", "other"),
+    )
     assert run_as(tap, "send", capture).returncode == 0
     assert '"tenant":"acme"' in run_as(reader, "results", "--wait-streams", 1).stdout
     assert run_as(stranger, "results").stdout == ""

@@ -153,12 +153,7 @@ def test_bad_input_is_refused_before_the_output_is_replaced(start_cluster: Start
 def test_credential_reads_only_its_tenant(start_cluster: StartCluster, capture: Path, tmp_path: Path) -> None:
     cluster = start_cluster(create_config())
 
-    def issue_credential(kind: str, tenant: str) -> Path:
-        path = tmp_path / f"{kind}-{tenant}.toml"
-        path.write_text(cluster.run("credential", "issue", "--kind", kind, "--tenant", tenant).stdout)
-        return path
-
-    tap, consumer, analyst = (issue_credential(kind, "acme") for kind in ("tap", "consumer", "analyst"))
+    tap, consumer, analyst = (cluster.issue_credential(kind, "acme") for kind in ("tap", "consumer", "analyst"))
     run_eagerpipe("send", "--cluster", tap, "--stream", "hq", capture)
     cluster.run("send", "--stream", "hq", "-", input=PCAP_HEADER + build_record("other"), text=False)
     events = parse_lines(run_eagerpipe("results", "--cluster", analyst, "--wait-streams", 1).stdout)

@@ -78,10 +78,7 @@ class Site:
         return process
 
     def issue_credential(self, kind: str, *proxies: str) -> Path:
-        path = self.directory / f"{kind}.toml"
-        options = [f"--proxy={proxy}" for proxy in proxies]
-        path.write_text(self.cluster.run("credential", "issue", "--kind", kind, "--tenant", "acme", *options).stdout)
-        return path
+        return self.cluster.issue_credential(kind, "acme", *(f"--proxy={proxy}" for proxy in proxies))
 
     def get_config_path(self, index: int) -> Path:
         return self.directory / f"haproxy-{index}.cfg"

@@ -292,8 +292,7 @@ def test_flow_that_was_open_in_a_backup_has_one_event(start_cluster, tmp_path):
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a revocation exists only in the map")
 def test_revocation_outlasts_a_restore(start_cluster, tmp_path):
     cluster = start_cluster(SMALL_CLUSTER)
-    client_path = tmp_path / "reader.toml"
-    client_path.write_text(cluster.run("credential", "issue", "--kind", "consumer", "--tenant", "default").stdout)
+    client_path = cluster.issue_credential("consumer", "default")
     revoke = ("credential", "revoke", tomllib.loads(client_path.read_text())["credentials"]["consumer"].split(".")[3])
 
     def is_refused() -> bool:

@@ -23,12 +23,6 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     return start_cluster(SMALL_CLUSTER)
 
 
-def issue_credential(cluster: Cluster, kind: str, name: str) -> Path:
-    path = cluster.directory.parent / f"{name}.toml"
-    path.write_text(cluster.run("credential", "issue", "--kind", kind, "--tenant", "acme").stdout)
-    return path
-
-
 def get_id(client_path: Path) -> str:
     return client_path.read_text().split()[2]
 
@@ -53,8 +47,8 @@ def read_as(client_path: Path) -> int:
 
 
 def test_renewed_clients_continue_and_the_others_expire(cluster: Cluster, tmp_path: Path) -> None:
-    tap_path, python_path = (issue_credential(cluster, "tap", name) for name in ("tap", "python"))
-    exporter_path, old_path = (issue_credential(cluster, "consumer", name) for name in ("exporter", "old"))
+    tap_path, python_path = cluster.issue_credential("tap"), cluster.issue_credential("tap")
+    exporter_path, old_path = cluster.issue_credential("consumer"), cluster.issue_credential("consumer")
     output_directory = tmp_path / "export"
     exporter = start_client(
         cluster, exporter_path, "export", "--consumer", "a", "--to", output_directory, "--rotate-interval-s", 0.1
@@ -126,7 +120,7 @@ def test_nodes_with_their_own_cluster_files(cluster: Cluster, tmp_path: Path, ca
     wait_until(lambda: all(get_map_entry(cluster, name)["state"] == "down" for name in files), "both nodes are down")
     start_node(cluster, "ingress-0", f"node.cluster_file={files['ingress-0']}")
     wait_until(lambda: get_map_entry(cluster, "ingress-0")["state"] == "up", "ingress-0 is up")
-    old_path = issue_credential(cluster, "consumer", "old")
+    old_path = cluster.issue_credential("consumer")
 
     result = cluster.run("secret", "rotate", "--overlap-s", 0, "--timeout-s", 2, check=False)
     assert result.returncode == ExitCode.UNAVAILABLE and "ingress-0" in result.stderr
@@ -151,12 +145,12 @@ def test_nodes_with_their_own_cluster_files(cluster: Cluster, tmp_path: Path, ca
 
 def test_node_stops_if_its_map_has_retired_its_secret(cluster: Cluster, tmp_path: Path) -> None:
     old_file = shutil.copy(cluster.directory / "cluster.toml", tmp_path / "old.toml")
-    old_path = issue_credential(cluster, "consumer", "old")
+    old_path = cluster.issue_credential("consumer")
     old_administrator = shutil.copy(cluster.directory / "client.toml", tmp_path / "administrator.toml")
     cluster.run("secret", "rotate")
     result = run_eagerpipe("secret", "expire", "--cluster", old_administrator, "--overlap-s", 10**9, check=False)
     assert result.returncode == ExitCode.ACCESS_DENIED and "generation 1" in result.stderr
-    middle_path = issue_credential(cluster, "consumer", "middle")
+    middle_path = cluster.issue_credential("consumer")
     cluster.run("secret", "rotate", "--overlap-s", 3600)
     # The second rotation has also shortened the first one's overlap.
     credentials = list_credentials(cluster)
@@ -170,11 +164,11 @@ def test_node_stops_if_its_map_has_retired_its_secret(cluster: Cluster, tmp_path
 
 
 def test_renews_only_what_the_cluster_has_issued(cluster: Cluster) -> None:
-    path = issue_credential(cluster, "consumer", "reader")
+    path = cluster.issue_credential("consumer")
     credential = path.read_text().split('"')[-2]
     registry = cluster.directory / "credentials.jsonl"
     registry.write_text(registry.read_text()[:-5])
-    other_path = issue_credential(cluster, "tap", "tap")
+    other_path = cluster.issue_credential("tap")
     assert list(list_credentials(cluster)) == [get_id(other_path)]
     for argument, exit_code in [
         (get_id(path), ExitCode.BAD_INPUT),
@@ -188,7 +182,7 @@ def test_renews_only_what_the_cluster_has_issued(cluster: Cluster) -> None:
 
 def test_controller_that_has_missed_the_rotation_stops_leading(cluster: Cluster, tmp_path: Path) -> None:
     old_file = shutil.copy(cluster.directory / "cluster.toml", tmp_path / "old.toml")
-    old_path = issue_credential(cluster, "consumer", "old")
+    old_path = cluster.issue_credential("consumer")
     cluster.kill("controller-2")
     cluster.run("secret", "rotate", "--overlap-s", 0)
     cluster.kill("controller-0", "controller-1")

@@ -16,12 +16,6 @@ def generate_scan(path, byte_count):
     return path
 
 
-def issue_client_file(cluster, directory, kind, tenant):
-    path = directory / f"{tenant}-{kind}.toml"
-    path.write_text(cluster.run("credential", "issue", "--kind", kind, "--tenant", tenant).stdout)
-    return path
-
-
 def read_files(directory):
     return "".join(path.read_text() for path in sorted(directory.glob("*.jsonl")))
 
@@ -87,9 +81,10 @@ def test_unread_tenant_is_named_and_stalls_no_other(start_cluster, tmp_path):
     copies = [tmp_path / f"scan-{index}.pcap" for index in range(40)]
     for copy in copies:
         copy.hardlink_to(scan)
-    run_eagerpipe("send", "--cluster", issue_client_file(cluster, tmp_path, "tap", "globex"), *copies[:18])
+    globex_tap = cluster.issue_credential("tap", "globex")
+    run_eagerpipe("send", "--cluster", globex_tap, *copies[:18])
     wait_until(lambda: any("globex has no consumer" in text for text in cluster.get_status()["problems"]), "a warning")
-    command = [BUILD_DIRECTORY / "eagerpipe", "send", "--cluster", tmp_path / "globex-tap.toml", *copies[18:]]
+    command = [BUILD_DIRECTORY / "eagerpipe", "send", "--cluster", globex_tap, *copies[18:]]
     cluster.background_processes.append(subprocess.Popen(command))
     wait_until(lambda: any("% full" in text for text in cluster.get_status()["problems"]), "the sink is full")
 
@@ -118,7 +113,7 @@ def test_sink_forgets_streams_that_ingress_has_finished(start_cluster, capture, 
 def test_tenant_cannot_read_as_an_administrators_consumer(start_cluster, tmp_path):
     cluster = start_cluster(SMALL_CLUSTER)
     cluster.run("consumer", "create", "--tenant", "acme", "archive")
-    reader = issue_client_file(cluster, tmp_path, "consumer", "acme")
+    reader = cluster.issue_credential("consumer", "acme")
     assert "belongs to an administrator" in reread_results(reader, "archive").stderr
     arguments = ("export", "--cluster", reader, "--consumer", "archive", "--to", tmp_path / "output", "--once")
     assert run_eagerpipe(*arguments, check=False).returncode == ExitCode.ACCESS_DENIED

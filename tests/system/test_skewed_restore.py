@@ -121,6 +121,16 @@ def test_stream_that_is_older_than_a_forgotten_one_gets_an_error(start_cluster, 
         pytest.fail("the stream has no error event")
 
 
+def check_recovery_gives_no_second_end(cluster: Cluster, readers: Readers) -> None:
+    cluster.up()
+    wait_until(lambda: "empty, corrupt or old" in cluster.run("status", check=False).stdout, "the loss is known")
+    cluster.run("cluster", "recover", "--accept-data-loss")
+    assert "error" in {event["event_type"] for event in cluster.read_results(1)}
+    readers.read_results()
+    readers.check_queries(["first"])
+    check_error_counts(readers, 0)
+
+
 def check_error_counts(readers: Readers, expected_count: int) -> None:
     for reader, events in readers.read_events().items():
         if (error_count := sum("error" in event for event in events)) != expected_count:
@@ -203,13 +213,7 @@ def test_only_a_reader_without_the_end_gets_the_error_of_a_recovery(start_cluste
     holder = cluster.get_node(list_holders(cluster, "sink", "open")[0])
     cluster.kill(*(node["name"] for node in cluster.get_nodes("sink")), lose_disk=True)
     shutil.move(tmp_path / holder["name"], holder["data_directory"])
-    cluster.up()
-    wait_until(lambda: "empty, corrupt or old" in cluster.run("status", check=False).stdout, "the loss is known")
-    cluster.run("cluster", "recover", "--accept-data-loss")
-    assert "error" in {event["event_type"] for event in cluster.read_results(1)}
-    readers.read_results()
-    readers.check_queries(["first"])
-    check_error_counts(readers, 0)
+    check_recovery_gives_no_second_end(cluster, readers)
 
 
 def test_recovery_from_a_standby_gives_no_second_end(start_cluster, tmp_path, database):
@@ -219,13 +223,7 @@ def test_recovery_from_a_standby_gives_no_second_end(start_cluster, tmp_path, da
     finish_stream(cluster, "open")
     readers.read_results()
     cluster.kill(*list_holders(cluster, "sink", "open"), lose_disk=True)
-    cluster.up()
-    wait_until(lambda: "empty, corrupt or old" in cluster.run("status", check=False).stdout, "the loss is known")
-    cluster.run("cluster", "recover", "--accept-data-loss")
-    assert "error" in {event["event_type"] for event in cluster.read_results(1)}
-    readers.read_results()
-    readers.check_queries(["first"])
-    check_error_counts(readers, 0)
+    check_recovery_gives_no_second_end(cluster, readers)
 
 
 def test_line_keys_stay_unique_if_only_ingress_is_behind(start_cluster, tmp_path, database):

@@ -28,12 +28,6 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     return start_cluster(SMALL_CLUSTER)
 
 
-@pytest.fixture
-def directory(tmp_path: Path) -> Path:
-    (tmp_path / "captures").mkdir()
-    return tmp_path / "captures"
-
-
 def make_other_host_arguments(directory: Path, host: str = "other") -> tuple[object, ...]:
     return ("--spool-directory", directory.parent / host, directory)
 

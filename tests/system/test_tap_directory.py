@@ -34,12 +34,6 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     return start_cluster(SMALL_CLUSTER)
 
 
-@pytest.fixture
-def directory(tmp_path: Path) -> Path:
-    (tmp_path / "captures").mkdir()
-    return tmp_path / "captures"
-
-
 def test_growing_late_and_last_files_are_sent_without_a_newer_one(cluster: Cluster, directory: Path) -> None:
     tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
     with (directory / "growing.pcap").open("wb", buffering=0) as file:

@@ -102,8 +102,7 @@ def test_commands_of_the_units_deliver_a_capture(start_cluster: Callable[..., Cl
     (tmp_path / "captures/0.pcap").write_bytes(build_capture(["unit-query"]))
     options = {"send": f"--follow {tmp_path}/captures", "export": f"--to {tmp_path}/results"}
     for name, (verb, kind) in zip(UNIT_NAMES, (("send", "tap"), ("export", "consumer")), strict=True):
-        client_file = tmp_path / f"{verb}.toml"
-        client_file.write_text(cluster.run("credential", "issue", "--kind", kind, "--tenant", "acme").stdout)
+        client_file = cluster.issue_credential(kind, "acme")
         line = re.findall(r"^ExecStart=(.*)", read_unit(name), re.MULTILINE)[0]
         line = line.replace(f"/etc/eagerpipe/{verb}/%i.toml", str(client_file)).replace("%S", str(tmp_path))
         line = line.replace("%i", "hq").replace(f"${verb.upper()}_OPTIONS", options[verb])

@@ -38,12 +38,6 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
 
 
 @pytest.fixture
-def directory(tmp_path: Path) -> Path:
-    (tmp_path / "captures").mkdir()
-    return tmp_path / "captures"
-
-
-@pytest.fixture
 def faults(tmp_path: Path) -> FileFaults:
     return FileFaults(tmp_path / "fault")
 

@@ -23,12 +23,6 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     return start_cluster(SMALL_CLUSTER)
 
 
-@pytest.fixture
-def directory(tmp_path: Path) -> Path:
-    (tmp_path / "captures").mkdir()
-    return tmp_path / "captures"
-
-
 def send_from_other_host(cluster: Cluster, tmp_path: Path, names: list[str]) -> tuple[int, str]:
     path = tmp_path / "stdin"
     path.write_bytes(build_capture(names))

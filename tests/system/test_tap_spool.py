@@ -35,12 +35,6 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     return start_cluster(SMALL_CLUSTER)
 
 
-@pytest.fixture
-def directory(tmp_path: Path) -> Path:
-    (tmp_path / "captures").mkdir()
-    return tmp_path / "captures"
-
-
 def change_boot_hash(progress: bytes) -> bytes:
     content, crc = bytearray(progress[: ACCEPTANCE.start - 4]), 0xFFFFFFFF
     content[BOOT_HASH_OFFSET] ^= 1

@@ -22,12 +22,6 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     return start_cluster(SMALL_CLUSTER)
 
 
-@pytest.fixture
-def directory(tmp_path: Path) -> Path:
-    (tmp_path / "captures").mkdir()
-    return tmp_path / "captures"
-
-
 def write_file(directory: Path, writer: int, index: int, is_copied: bool = False) -> list[str]:
     """Each writer has one flow, with a packet every 10 s. A copy has another modification time."""
     times_s = [START_TIME_S + 130 * writer + 600 * index + 10 * step for step in range(60)]

@@ -18,12 +18,6 @@ from stream_results import SMALL_CLUSTER, analyze, generate_capture
 MARKER = "zq7marker"
 
 
-def issue_client_file(cluster: Cluster, kind: str, tenant: str) -> Path:
-    path = cluster.directory / f"{tenant}-{kind}.toml"
-    path.write_text(cluster.run("credential", "issue", "--kind", kind, "--tenant", tenant).stdout)
-    return path
-
-
 def list_tenants(cluster: Cluster) -> dict[str, dict[str, Any]]:
     return {tenant["name"]: tenant for tenant in json.loads(cluster.run("tenant", "list", "--format", "json").stdout)}
 
@@ -49,7 +43,7 @@ def find_marker(directory: Path) -> list[Path]:
 
 def test_quotas_are_set_listed_and_enforced(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = start_cluster(SMALL_CLUSTER)
-    client_file = issue_client_file(cluster, "tap", "acme")
+    client_file = cluster.issue_credential("tap", "acme")
     cluster.run("tenant", "set", "acme", "--rate-mbit-s", 8, "--packet-retention-s", 3600)
     cluster.run("tenant", "set", "acme", "--max-streams", 2)
     quota = list_tenants(cluster)["acme"]
@@ -57,7 +51,7 @@ def test_quotas_are_set_listed_and_enforced(start_cluster: Callable[..., Cluster
     assert cluster.run("tenant", "set", "a.b", check=False).returncode == ExitCode.BAD_INPUT
     for option in ("--rate-mbit-s", "--max-streams", "--packet-retention-s"):
         assert cluster.run("tenant", "set", "acme", option, -1, check=False).returncode == ExitCode.USAGE
-    consumer_file = issue_client_file(cluster, "consumer", "acme")
+    consumer_file = cluster.issue_credential("consumer", "acme")
     refusal = run_eagerpipe("tenant", "set", "--cluster", consumer_file, "acme", "--rate-mbit-s", 0, check=False)
     assert refusal.returncode == ExitCode.ACCESS_DENIED
 
@@ -76,7 +70,7 @@ def test_deletion_erases_every_disk_and_keeps_other_tenants(
     start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
     cluster = start_cluster(create_config().replace("[nodes.sink]\n        count = 2", "[nodes.sink]\ncount = 3"))
-    client_file = issue_client_file(cluster, "tap", "acme")
+    client_file = cluster.issue_credential("tap", "acme")
     cluster.run("consumer", "create", "customer", "--tenant", "acme")
     cluster.run("consumer", "create", "operator", "--all-tenants")
     deleted_capture = tmp_path / "deleted.pcap"
@@ -108,7 +102,7 @@ def test_deletion_erases_every_disk_and_keeps_other_tenants(
     assert "customer" not in cluster.run("consumer", "list").stdout
     assert "acme" not in cluster.run("stream", "list").stdout
     assert query_packets(cluster, "--tenant", "acme").records == []
-    for old_or_new_file in (client_file, issue_client_file(cluster, "tap", "acme")):
+    for old_or_new_file in (client_file, cluster.issue_credential("tap", "acme")):
         refusal = run_eagerpipe("send", "--cluster", old_or_new_file, deleted_capture, check=False)
         assert refusal.returncode == ExitCode.ACCESS_DENIED and "tenant acme is deleted" in refusal.stderr
     assert cluster.run("tenant", "set", "acme", check=False).returncode == ExitCode.BAD_INPUT
