@@ -41,7 +41,8 @@ def test_one_node_per_role_and_the_leader_fail_with_their_disks(cluster, capture
     survivor_pid = cluster.get_node("ingress-1")["pid"]
     cluster.kill("ingress-0", "decode-0", "sink-0", leader, leader.replace("controller", "etcd"), lose_disk=True)
     send_and_compare(cluster, capture, "during")
-    assert cluster.run("status", check=False).returncode == ExitCode.DEGRADED
+    # That stream has needed only its own two partitions.
+    wait_until(lambda: cluster.run("status", check=False).returncode == ExitCode.DEGRADED, "all have a primary")
     cluster.up()
     cluster.wait_until_healthy()
     assert cluster.get_node("ingress-1")["pid"] == survivor_pid
