@@ -49,6 +49,7 @@ identifier by which other notes cite it.
 - [How the log uses the disk](log-storage.md)
 - [The log's format 4: absent payloads and segment indexes](log-format-4.md)
 - [Memory for unread results](cold-entries.md)
+- [Snapshots of the live entries](log-snapshots.md)
 - [The packet archive](packet-archive.md)
 - [Synchronizing copies of the log](log-replication.md)
 - [Three holders that elect their primary](three-holders.md)

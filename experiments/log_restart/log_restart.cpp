@@ -28,8 +28,12 @@ void fill_log(const Options& options, EpollLoop& loop, BufferPool& pool, LogStor
   const Slice payload = pool.copy(Reserve::kInput, Bytes(options.entry_bytes, 1));
   const Bytes metadata(options.metadata_bytes, 2);
   store.set_progress_handler([&] { loop.stop(); });
+  constexpr uint64_t kBatchBytes = 2U << 20;
+  uint64_t batch_end_bytes = store.get_segments().get_written_bytes() + kBatchBytes;
   for (uint64_t i = 0; i < options.added_bytes / options.entry_bytes; ++i) {
-    while (!store.is_writable()) {
+    // A role returns to the event loop after a bounded amount of work.
+    while (!store.is_writable() || store.get_segments().get_written_bytes() >= batch_end_bytes) {
+      batch_end_bytes = store.get_segments().get_written_bytes() + kBatchBytes;
       loop.run();
     }
     const auto partition = static_cast<PartitionId>(i % options.partition_count);
@@ -50,11 +54,13 @@ void measure_start(const Options& options) {
   EpollLoop loop;
   BufferPool pool(64U << 20, true);
   const auto disk = open_file_disk(loop, options.directory);
+  const LogOwner owner{.identity = {.role = "sink"}};
   const size_t initial_heap_bytes = get_allocated_heap_bytes().value_or(0);
   const Duration initial_cpu_time = loop.get_cpu_time();
   const TimePoint start_time = loop.refresh_time();
-  LogStore store(loop, pool, *disk, options.limit_bytes, 0, {}, options.verified_bytes);
+  LogStore store(loop, pool, *disk, options.limit_bytes, 0, owner, options.verified_bytes);
   const Duration duration = loop.refresh_time() - start_time;
+  store.set_identity(owner.identity);
   size_t entry_count = 0;
   for (size_t partition = 0; partition < store.get_partition_count(); ++partition) {
     entry_count += store.get_partition(partition).get_entry_count();

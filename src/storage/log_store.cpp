@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "storage/compactor.h"
 #include "storage/scrubber.h"
+#include "storage/snapshot_writer.h"
 
 namespace eagerpipe {
 namespace {
@@ -83,6 +84,7 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
           [this] {
             reader_.handle_progress();
             compactor_->run();
+            snapshot_writer_->handle_progress();
             if (progress_handler_) {
               progress_handler_();
             }
@@ -96,7 +98,8 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
       read_health_(loop),
       reader_(loop, pool, disk, segments_, read_health_, [this](Entry& entry) { mark_corrupt(entry); }),
       compactor_(std::make_unique<Compactor>(loop, *this, log)),
-      scrubber_(std::make_unique<Scrubber>(loop, *this, log.unverified_sequence)) {
+      scrubber_(std::make_unique<Scrubber>(loop, *this, log.unverified_sequence)),
+      snapshot_writer_(std::make_unique<SnapshotWriter>(loop, *this, log, verified_bytes)) {
   if (log.damaged_sequence != 0) {
     spdlog::error("the log is corrupt in segment {}; its partitions are restored from their other holders",
                   log.damaged_sequence);
@@ -248,7 +251,7 @@ void LogStore::apply_releases(const EntryPointer& entry) {
     discard_entry(std::move(released));
   });
   // A released entry could reappear after a restart if its record followed the last one of the releasing entry.
-  if (last_position <= entry->record_position) {
+  if (last_position == 0 || (last_position <= entry->record_position && !snapshot_writer_->is_partly_before(*entry))) {
     return;
   }
   if (entry->is_live) {
@@ -319,6 +322,7 @@ void LogStore::write_partition_record(PartitionId partition) {
 
 LogPosition LogStore::append_entry_record(const Entry& entry) {
   PartitionCopy& copy = partitions_[entry.fields.partition];
+  snapshot_writer_->count_entry_record();
   const EntryRecord record{entry.payload_id, copy.header.committed_index};
   copy.logged_header.committed_index = record.committed_index;
   copy.logged_header.last_index = std::max(copy.logged_header.last_index, entry.fields.index);

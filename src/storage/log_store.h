@@ -18,6 +18,7 @@ namespace eagerpipe {
 class Compactor;
 class PayloadWriter;
 class Scrubber;
+class SnapshotWriter;
 
 /// One shard's copies of all partitions: the index in memory, the segments on disk, and the space that they use. It
 /// knows nothing of other holders. A change is durable once the segment log's durable position has passed the end
@@ -88,6 +89,7 @@ class LogStore {
   friend class LogEraser;
   friend class PayloadWriter;
   friend class Scrubber;
+  friend class SnapshotWriter;
 
   LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes,
            uint64_t verified_bytes, SegmentArchive* archive);
@@ -143,6 +145,7 @@ class LogStore {
   std::vector<EntryPointer> spare_entries_;
   std::unique_ptr<Compactor> compactor_;
   std::unique_ptr<Scrubber> scrubber_;
+  std::unique_ptr<SnapshotWriter> snapshot_writer_;
   std::function<void()> progress_handler_;
 };
 
@@ -176,6 +179,7 @@ class PayloadWriter {
 
  private:
   friend class Compactor;
+  friend class SnapshotWriter;
 
   void write_fragment(const Slice& data);
 

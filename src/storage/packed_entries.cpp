@@ -87,6 +87,12 @@ EntryPointer PackedEntries::take_entry(EntryIndex index) {
   return index != 0 && find_next_index(index - 1) == index ? take_row() : nullptr;
 }
 
+const PackedRun* PackedEntries::find_whole_run(EntryIndex index) {
+  const auto run = find_run(index);
+  return run != runs_.end() && run->first == index && run->second.live_count == run->second.row_count ? &run->second
+                                                                                                      : nullptr;
+}
+
 EntryPointer PackedEntries::take_row() {
   EntryPointer entry = cursor_.create_entry();
   cursor_.remove_row();
@@ -135,6 +141,18 @@ void PackedEntries::insert_entries(std::span<const EntryPointer> entries) {
     erase_run(run);
     append_entries(previous_run, merged);
   }
+}
+
+void PackedEntries::insert_run(PackedRun run, RemovalHandler on_displaced) {
+  cursor_.rewind(&run);
+  cursor_.read_row();
+  const EntryIndex first_index = cursor_.get_index();
+  cursor_.rewind(nullptr);
+  for (Runs::iterator other; (other = find_run(first_index)) != runs_.end() && other->first <= run.last_index;) {
+    remove_range(other->first, other->second.last_index + 1, on_displaced);
+  }
+  count_ += run.live_count;
+  index_run(runs_.emplace(first_index, std::move(run)).first);
 }
 
 std::vector<EntryPointer> PackedEntries::restore_rows(Runs::iterator run, std::span<const EntryPointer> entries) {

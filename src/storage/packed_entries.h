@@ -28,9 +28,13 @@ class PackedEntries {
   void visit_entries(absl::FunctionRef<void(const Entry&)> visitor);
   EntryPointer copy_entry(EntryIndex index);
   EntryPointer take_entry(EntryIndex index);
+  /// The run whose first row has `index`, if it has no removed row.
+  const PackedRun* find_whole_run(EntryIndex index);
 
   /// `entries` are in index order, and suit a PackedRun. None has the index of an entry that is here.
   void insert_entries(std::span<const EntryPointer> entries);
+  /// No entry here is in the range of `run`. Removes the other runs that overlap it, and passes on their entries.
+  void insert_run(PackedRun run, RemovalHandler on_displaced);
   void remove_range(EntryIndex first_index, EntryIndex end_index, RemovalHandler on_removed);
   void apply_release(const Release& release, RemovalHandler on_removed);
 

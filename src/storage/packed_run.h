@@ -1,4 +1,5 @@
-// The form in which a partition's cold entries stay in memory (journal/cold-entries.md). It is never stored or sent.
+// The form in which a partition's cold entries stay in memory (journal/cold-entries.md). Snapshots store it too, so
+// a change of the rows needs a new version of the SnapshotRecord.
 #pragma once
 
 #include <bitset>

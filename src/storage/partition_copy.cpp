@@ -150,10 +150,7 @@ void PartitionCopy::pack_entries() const {
   if (get_unpacked_count() < min_unpacked_count_ + std::max(growth_count, min_unpacked_count_ / 2)) {
     return;
   }
-  const auto is_cold = [this](const EntryPointer& entry) {
-    return entry.use_count() == 1 && entry->fields.release_count == 0 && !entry->is_corrupt &&
-           entry->fields.index <= header.committed_index;
-  };
+  const auto is_cold = [this](const EntryPointer& entry) { return entry.use_count() == 1 && can_pack_entry(*entry); };
   std::vector<EntryPointer> cold_entries;
   for (auto entry = entries_.begin(); entry != entries_.end();) {
     if (is_cold(entry->second)) {
@@ -250,6 +247,18 @@ void PartitionCopy::insert(EntryPointer entry) {
   } else {
     recent_entries_.push_back(std::move(recent));
   }
+}
+
+void PartitionCopy::insert_run(PackedRun run) {
+  if (packed_ == nullptr) {
+    packed_ = std::make_unique<PackedEntries>();
+  }
+  absent_count_ += run.absent_count;
+  max_packed_index_ = std::max(max_packed_index_, run.last_index);
+  move_recent_entries();
+  packed_->insert_run(std::move(run), [this](const EntryPointer& entry) {
+    insert_into_trees({entry->fields.index, entry->fields.key, entry});
+  });
 }
 
 void PartitionCopy::remove_range(EntryIndex first_index, EntryIndex end_index, RemovalHandler on_removed) {

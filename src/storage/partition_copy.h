@@ -89,6 +89,15 @@ class PartitionCopy {
   EntryPointer find_entry(EntryIndex index) const;
   /// The first live entry after `index`, or null.
   EntryPointer find_next_entry(EntryIndex index) const;
+  /// The same among those that are not packed.
+  EntryPointer find_next_unpacked_entry(EntryIndex index) const;
+  /// The run whose first row has `index`, if it has no removed row. It is valid until an entry is unpacked or removed.
+  const PackedRun* find_whole_run(EntryIndex index) const {
+    return packed_ == nullptr ? nullptr : packed_->find_whole_run(index);
+  }
+  bool can_pack_entry(const Entry& entry) const {
+    return entry.fields.release_count == 0 && !entry.is_corrupt && entry.fields.index <= header.committed_index;
+  }
   /// Returns the indexes of the live entries whose payloads are lost.
   const absl::btree_set<EntryIndex>& get_corrupt_indexes() const { return corrupt_indexes_; }
   size_t get_absent_count() const { return absent_count_; }
@@ -110,6 +119,8 @@ class PartitionCopy {
 
   /// No live entry has that index.
   void insert(EntryPointer entry);
+  /// No live entry is in the range of `run`.
+  void insert_run(PackedRun run);
   /// The entry is live here.
   void mark_corrupt(Entry& entry);
   /// The entry is live here, and was intact.
@@ -132,7 +143,6 @@ class PartitionCopy {
   /// Takes a removed entry out of the corrupt and the absent ones.
   void forget_payload_state(const Entry& entry);
   std::vector<RecentEntry>::const_iterator find_recent_after(EntryIndex index) const;
-  EntryPointer find_next_unpacked_entry(EntryIndex index) const;
   EntryPointer find_next_unpacked_absent_entry(EntryIndex index) const;
   /// Whether some packed entry may have an index above `index`.
   bool has_packed_entries_after(EntryIndex index) const { return packed_ != nullptr && index < max_packed_index_; }

@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include "storage/snapshot_part.h"
+
 namespace eagerpipe {
 
 void RecordReplayer::apply_record(const ParsedRecord& record, LogPosition position, bool is_payload_damaged) {
@@ -20,8 +22,11 @@ void RecordReplayer::apply_record(const ParsedRecord& record, LogPosition positi
     case LogRecordType::kPadding:
       break;
     case LogRecordType::kIndex:
+    case LogRecordType::kSnapshot:
       if (is_payload_damaged) {
         log_.add_damaged_segment(get_sequence(position));
+      } else if (record.type == LogRecordType::kSnapshot && log_.layout.label.snapshot.contains(position)) {
+        load_snapshot_part(read_object<SnapshotRecord>(body), record.payload);
       }
       break;
     case LogRecordType::kSummary:
@@ -90,6 +95,9 @@ void RecordReplayer::record_lost_fragments(uint64_t sequence) {
 }
 
 void RecordReplayer::complete_partitions() {
+  if (log_.has_snapshot() && (log_.has_lost_records || !log_.damaged_sequences.empty())) {
+    throw SnapshotRejected();
+  }
   for (PartitionCopy& partition : log_.partitions) {
     if (log_.has_lost_records) {
       partition.header.gap = IndexGap::make_unbounded();
@@ -170,7 +178,34 @@ void RecordReplayer::drop_entries(const DropRecord& drop) {
   damage_.forget_entries(id, drop.first_index, drop.end_index);
 }
 
+void RecordReplayer::load_snapshot_part(const SnapshotRecord& record, ByteView payload) {
+  drop_entries(record.range);
+  const auto id = static_cast<PartitionId>(record.range.partition);
+  PartitionCopy& partition = log_.partitions[id];
+  SnapshotPart part = SnapshotPart::decode_payload(payload, id);
+  for (PackedRun& run : part.runs) {
+    partition.insert_run(std::move(run));
+  }
+  for (EntryPointer& entry : part.entries) {
+    if (entry->fields.release_count > 0) {
+      releasing_entries_[id][entry->fields.index] = entry;
+    }
+    partition.insert(std::move(entry));
+  }
+  apply_logged_commit(id);
+}
+
+bool RecordReplayer::is_within_log(const Entry& entry) const {
+  const SegmentLayout& layout = log_.layout;
+  return get_sequence(entry.record_position) >= layout.head_sequence &&
+         std::ranges::all_of(entry.extents, [&](const Extent& extent) {
+           const uint64_t sequence = get_sequence(extent.position);
+           return sequence >= layout.head_sequence || layout.retained_segments.contains(sequence);
+         });
+}
+
 void RecordReplayer::add_entry(ByteView body, LogPosition position) {
+  ++log_.replayed_entry_count;
   const auto record = read_object<EntryRecord>(body);
   auto entry = std::make_shared<Entry>();
   entry->parse_descriptor(body.subspan(sizeof record));
@@ -236,12 +271,17 @@ void RecordReplayer::attach_payloads(PartitionCopy& partition) {
     partition.used_bytes += entry.get_charge();
     if (!entry.is_absent && !has_final_extents(entry)) {
       incomplete_indexes.push_back(entry.fields.index);
+    } else if (log_.has_snapshot() && !is_within_log(entry)) {
+      throw SnapshotRejected();
     }
   });
   std::vector<EntryIndex> reclaimed_indexes;
   for (const EntryIndex index : incomplete_indexes) {
     const EntryPointer entry = partition.find_entry(index);
     const auto [payload_bytes, is_damaged] = attach_extents(*entry);
+    if (log_.has_snapshot() && (payload_bytes != entry->fields.payload_bytes || !is_within_log(*entry))) {
+      throw SnapshotRejected();
+    }
     if (payload_bytes == entry->fields.payload_bytes) {
       continue;
     }

@@ -12,6 +12,10 @@ namespace eagerpipe {
 /// Rebuilds the partitions of a RecoveredLog from its records, which come from a segment or from its index.
 class RecordReplayer {
  public:
+  /// The replay from a snapshot has met damage, or an entry that the log cannot have. Only a full replay can judge it.
+  struct SnapshotRejected : std::exception {};
+
+  /// It loads the snapshot in the label of `log`, if there is one, and may then throw SnapshotRejected.
   RecordReplayer(RecoveredLog& log, const LogOwner& owner) : log_(log), owner_(owner) {}
 
   // These two come in the order of the log. Everything here throws FormatError.
@@ -41,6 +45,9 @@ class RecordReplayer {
   Fragment parse_fragment(const FragmentRecord& record, LogPosition position, bool is_damaged);
   void set_header(ByteView body, LogPosition position);
   void drop_entries(const DropRecord& drop);
+  void load_snapshot_part(const SnapshotRecord& record, ByteView payload);
+  /// Whether the record and the extents of `entry` are in segments of the log.
+  bool is_within_log(const Entry& entry) const;
   void add_entry(ByteView body, LogPosition position);
   void claim_fragments(Entry& entry);
   void apply_logged_commit(PartitionId id);

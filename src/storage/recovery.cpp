@@ -6,6 +6,7 @@
 #include <set>
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/error.h"
 #include "storage/record_replayer.h"
@@ -40,8 +41,13 @@ bool is_zero(ByteView bytes) {
 
 class LogScanner {
  public:
-  LogScanner(Disk& disk, const LogOwner& owner, uint64_t verified_bytes)
-      : disk_(disk), owner_(owner), verified_bytes_(verified_bytes), replayer_(log_, owner), indexes_(disk) {}
+  LogScanner(Disk& disk, const LogOwner& owner, uint64_t verified_bytes, bool may_load_snapshot)
+      : disk_(disk),
+        owner_(owner),
+        verified_bytes_(verified_bytes),
+        may_load_snapshot_(may_load_snapshot),
+        replayer_(log_, owner),
+        indexes_(disk) {}
 
   RecoveredLog scan() && {
     identify_files();
@@ -182,6 +188,14 @@ class LogScanner {
          later != segment && take_verified_bytes(later->second.header.previous_segment_bytes); --later) {
       first_verified_sequence = std::prev(later)->first;
     }
+    if (may_load_snapshot_ && last.label.snapshot.first_sequence >= segment->first &&
+        first_verified_sequence > segment->first) {
+      log_.layout.label.snapshot = last.label.snapshot;
+      for (; segment->first < std::min(last.label.snapshot.first_sequence, first_verified_sequence); ++segment) {
+        skip_sealed_segment(segment->second, std::next(segment)->second);
+      }
+    }
+    log_.first_replayed_sequence = segment->first;
     for (auto sealed = segment; sealed->first != last_sequence; ++sealed) {
       const SegmentFile& next = std::next(sealed)->second;
       request_index(sealed->second, get_index_location(sealed->second, next), sealed->first >= first_verified_sequence);
@@ -211,8 +225,9 @@ class LogScanner {
   }
 
   /// Reads the next requested index, which is that of segment `sequence`. Returns false if the segment needs a scan.
-  bool read_index(uint64_t sequence, SegmentIndexReader::Visitor visitor) {
-    const bool is_read = indexes_.read_next_index(visitor);
+  bool read_index(uint64_t sequence, SegmentIndexReader::Visitor visitor,
+                  std::optional<SegmentIndexReader::Visitor> first_visitor = std::nullopt) {
+    const bool is_read = indexes_.read_next_index(visitor, first_visitor);
     log_.unverified_sequence = std::max(log_.unverified_sequence, is_read ? sequence : 0);
     return is_read;
   }
@@ -241,7 +256,9 @@ class LogScanner {
       if (const auto retained = layout.retained_segments.find(sequence); retained != layout.retained_segments.end()) {
         retained->second.file = segment.file;
         retained->second.salt = segment.header.salt;
-        request_index(segment, retained->second.index, take_verified_bytes(retained->second.size));
+        if (!log_.has_snapshot()) {
+          request_index(segment, retained->second.index, take_verified_bytes(retained->second.size));
+        }
       } else if (owner_.archive != nullptr) {
         layout.freed_segments.push_back({sequence, segment.header.salt, segment.file});
       } else {
@@ -249,7 +266,9 @@ class LogScanner {
       }
     }
     for (const auto& [sequence, retained] : std::views::reverse(layout.retained_segments)) {
-      if (retained.file) {
+      if (retained.file && log_.has_snapshot()) {
+        skip_segment(segments_.at(sequence), retained.size);
+      } else if (retained.file) {
         scan_retained_segment(segments_.at(sequence), std::min(retained.size, kMaxFileBytes));
       } else {
         replayer_.record_lost_fragments(sequence);
@@ -281,6 +300,44 @@ class LogScanner {
     }
   }
 
+  /// The snapshot has the entries of `segment`, so only the scrubber reads its `size` bytes.
+  void skip_segment(const SegmentFile& segment, size_t size) {
+    if (!segment.is_first_record_intact || disk_.get_file_size(segment.file) < size) {
+      throw RecordReplayer::SnapshotRejected();
+    }
+    log_.unverified_sequence = std::max(log_.unverified_sequence, segment.header.sequence);
+  }
+
+  void skip_sealed_segment(const SegmentFile& segment, const SegmentFile& next) {
+    if (next.header.sequence != segment.header.sequence + 1) {
+      throw RecordReplayer::SnapshotRejected();
+    }
+    const size_t size = next.header.previous_segment_bytes;
+    skip_segment(segment, size);
+    log_.layout.segments.push_back(
+        {.file = segment.file, .size = size, .index = get_index_location(segment, next), .salt = segment.header.salt});
+  }
+
+  /// Returns the size of the record and its payload if `item` of an index is a part of the loaded snapshot, or else 0.
+  size_t get_part_bytes(const ParsedRecord& item, LogPosition position) const {
+    const bool is_part = item.type == LogRecordType::kSnapshot && log_.layout.label.snapshot.contains(position);
+    return is_part ? item.get_size() + read_object<SnapshotRecord>(item.body).size : 0;
+  }
+
+  void apply_index_item(const SegmentFile& segment, size_t offset, const ParsedRecord& item) {
+    const LogPosition position = make_position(segment.header.sequence, offset);
+    const size_t part_bytes = get_part_bytes(item, position);
+    if (part_bytes == 0) {
+      return replayer_.apply_record(item, position, false);
+    }
+    const Bytes bytes = disk_.load_range(segment.file, offset, part_bytes).bytes;
+    const auto part = parse_leading_record(bytes, segment.header.salt, offset);
+    if (!part || !part->is_payload_intact()) {
+      throw RecordReplayer::SnapshotRejected();
+    }
+    replayer_.apply_record(*part, position, false);
+  }
+
   void scan_sealed_segment(const SegmentFile& segment, const SegmentFile& next) {
     // Only damage leaves a gap, and only bytes that were never a log leave one this long.
     constexpr uint64_t kMaxGapSegments = 1U << 16;
@@ -293,12 +350,15 @@ class LogScanner {
     log_.layout.segments.push_back(
         {.file = segment.file, .size = size, .index = get_index_location(segment, next), .salt = segment.header.salt});
     log_.layout.segments.resize(log_.layout.segments.size() + gap);
-    const auto apply_item = [&](size_t offset, const ParsedRecord& record) {
-      replayer_.apply_record(record, make_position(sequence, offset), false);
+    const auto apply_item = [&](size_t offset, const ParsedRecord& item) { apply_index_item(segment, offset, item); };
+    const auto prefetch_part = [&](size_t offset, const ParsedRecord& item) {
+      if (const size_t part_bytes = get_part_bytes(item, make_position(sequence, offset))) {
+        disk_.prefetch_range(segment.file, offset, part_bytes);
+      }
     };
     if (replayer_.needs_summary()) {
       indexes_.skip_next_index();
-    } else if (read_index(sequence, apply_item)) {
+    } else if (read_index(sequence, apply_item, prefetch_part)) {
       return;
     }
     if (scan_segment(segment.header, load_segment(segment.file, size).bytes, size) != size) {
@@ -335,6 +395,7 @@ class LogScanner {
   const LogOwner& owner_;
   /// What remains for segments that have an index.
   uint64_t verified_bytes_;
+  const bool may_load_snapshot_;
   RecoveredLog log_;
   RecordReplayer replayer_;
   SegmentIndexReader indexes_;
@@ -353,7 +414,13 @@ class LogScanner {
 
 RecoveredLog recover_log(Disk& disk, const LogOwner& owner, uint64_t verified_bytes) {
   try {
-    return LogScanner(disk, owner, verified_bytes).scan();
+    try {
+      // An archive needs the records of the released entries too.
+      return LogScanner(disk, owner, verified_bytes, owner.archive == nullptr).scan();
+    } catch (const RecordReplayer::SnapshotRejected&) {
+      spdlog::warn("the log is damaged or does not match its snapshot; all of its records are replayed");
+      return LogScanner(disk, owner, verified_bytes, false).scan();
+    }
   } catch (const FormatError& error) {
     throw Error(ExitCode::kFailure,
                 std::string("the log has valid checksums but was not written by this program: ") + error.what());

@@ -64,6 +64,12 @@ struct RecoveredLog {
   bool has_loss_marker = false;
   /// The last segment of which only the index was read, or 0.
   uint64_t unverified_sequence = 0;
+  /// It is the head's, unless a snapshot was loaded.
+  uint64_t first_replayed_sequence = 0;
+  uint64_t replayed_entry_count = 0;
+
+  /// Whether a snapshot is loaded. The label keeps no other.
+  bool has_snapshot() const { return layout.label.snapshot.first_sequence != 0; }
 
   void add_damaged_segment(uint64_t sequence) {
     damaged_sequences.insert(sequence);
@@ -72,7 +78,8 @@ struct RecoveredLog {
 };
 
 /// Rebuilds the entries in memory. It reads and verifies the newest segments, as far as they fit into `verified_bytes`,
-/// and each segment without an intact index. Of the others it reads only the index.
+/// and each segment without an intact index. Of the others it reads only the index, and nothing of those before a
+/// snapshot. At any sign of damage it starts again without the snapshot.
 ///
 /// A torn last write ends the log. A damaged payload makes its entry corrupt, and a damaged entry record that a summary
 /// names is a gap. Any other damage, or a read error that may hide records, gives all partitions an unbounded gap.

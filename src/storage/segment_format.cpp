@@ -37,11 +37,15 @@ struct PayloadHeader {
   uint32_t crc = 0;
 };
 
-/// `record` is a fragment or an index record. Null if its body is malformed.
+/// `record` is a fragment, index or snapshot record. Null if its body is malformed.
 std::optional<PayloadHeader> parse_payload_header(const ParsedRecord& record) {
   if (record.type == LogRecordType::kIndex && record.body.size() >= sizeof(IndexRecord)) {
     const auto index = read_object<IndexRecord>(record.body);
     return PayloadHeader{index.size, index.crc};
+  }
+  if (record.type == LogRecordType::kSnapshot && record.body.size() == sizeof(SnapshotRecord)) {
+    const auto snapshot = read_object<SnapshotRecord>(record.body);
+    return PayloadHeader{snapshot.size, snapshot.crc};
   }
   if (record.type == LogRecordType::kFragment && record.body.size() == sizeof(FragmentRecord)) {
     const auto fragment = read_object<FragmentRecord>(record.body);
@@ -71,7 +75,8 @@ std::optional<ParsedRecord> parse_leading_record(ByteView bytes, uint64_t salt, 
     return std::nullopt;
   }
   ParsedRecord record{prefix.type, prefix.version, bytes.subspan(sizeof prefix, prefix.body_bytes)};
-  if (prefix.type == LogRecordType::kFragment || prefix.type == LogRecordType::kIndex) {
+  if (prefix.type == LogRecordType::kFragment || prefix.type == LogRecordType::kIndex ||
+      prefix.type == LogRecordType::kSnapshot) {
     const std::optional<PayloadHeader> payload = parse_payload_header(record);
     if (!payload || payload->size > std::min(kMaxFragmentBytes, bytes.size() - size)) {
       return std::nullopt;
@@ -131,7 +136,7 @@ size_t find_next_record(ByteView segment, uint64_t salt, size_t offset) {
   while (++offset + sizeof(RecordPrefix) < segment.size()) {
     // Few offsets pass these bounds, so the search takes linear time and a checksum hardly ever matches by chance.
     const auto prefix = read_object<RecordPrefix>(segment.subspan(offset));
-    if (prefix.type >= LogRecordType::kBatch && prefix.type <= LogRecordType::kIndex &&
+    if (prefix.type >= LogRecordType::kBatch && prefix.type <= LogRecordType::kSnapshot &&
         prefix.version <= get_record_version(prefix.type) && prefix.body_bytes < kEntryReservationBytes &&
         parse_record(segment, salt, offset)) {
       return offset;

@@ -18,7 +18,7 @@ constexpr size_t kPrefetchedIndexCount = 8;
 
 bool is_indexed(LogRecordType type) {
   return type == LogRecordType::kFragment || type == LogRecordType::kEntry || type == LogRecordType::kPartition ||
-         type == LogRecordType::kDrop || type == LogRecordType::kRetention;
+         type == LogRecordType::kDrop || type == LogRecordType::kRetention || type == LogRecordType::kSnapshot;
 }
 
 void visit_items(ByteView items, SegmentIndexReader::Visitor visitor) {
@@ -85,7 +85,7 @@ void SegmentIndexReader::add_segment(FileId file, uint64_t salt, IndexLocation l
   requests_.push_back({.file = file, .salt = salt, .location = last_block});
 }
 
-bool SegmentIndexReader::read_next_index(Visitor visitor) {
+bool SegmentIndexReader::read_next_index(Visitor visitor, std::optional<Visitor> first_visitor) {
   const Request request = take_request();
   if (!request.last_block) {
     return false;
@@ -98,10 +98,16 @@ bool SegmentIndexReader::read_next_index(Visitor visitor) {
     }
     blocks.push_back(*std::move(block));
   }
-  for (const Block& block : blocks) {
-    visit_items(block.items, visitor);
+  const auto visit_blocks = [&](Visitor block_visitor) {
+    for (const Block& block : blocks) {
+      visit_items(block.items, block_visitor);
+    }
+    visit_items(request.last_block->items, block_visitor);
+  };
+  if (first_visitor) {
+    visit_blocks(*first_visitor);
   }
-  visit_items(request.last_block->items, visitor);
+  visit_blocks(visitor);
   return true;
 }
 

@@ -53,8 +53,8 @@ class SegmentIndexReader {
   /// A segment with an empty `last_block` is only a placeholder.
   void add_segment(FileId file, uint64_t salt, IndexLocation last_block);
   /// Passes the records of the next segment to `visitor`, in order. Returns false without a call if the segment has no
-  /// index, or a block is damaged or unreadable. Throws FormatError.
-  bool read_next_index(Visitor visitor);
+  /// index, or a block is damaged or unreadable. `first_visitor` gets all the records before. Throws FormatError.
+  bool read_next_index(Visitor visitor, std::optional<Visitor> first_visitor = std::nullopt);
   void skip_next_index();
 
  private:

@@ -78,6 +78,11 @@ class SegmentLog {
   LogPosition append_record(LogRecordType type, std::initializer_list<ByteView> parts, const EntryFields& entry = {});
   /// The payload is `prefix` and then `data`. Returns the payload's position.
   LogPosition append_fragment(const FragmentRecord& record, ByteView prefix, const Slice& data);
+  void append_snapshot_part(const SnapshotRecord& record, ByteView payload);
+  /// The segments that are opened from now on name `snapshot`.
+  void set_snapshot(const SnapshotLocation& snapshot) { label_.snapshot = snapshot; }
+  /// Appends the record of a retained segment again.
+  void write_retention_record(uint64_t sequence);
   /// Appends nothing more to the segments up to `sequence`.
   void seal_segments(uint64_t sequence);
   /// Takes the head or a retained segment out of the log. Its file is reused or archived once everything appended so
@@ -90,6 +95,8 @@ class SegmentLog {
   bool has_buffer_space() const { return pool_.get_available_bytes(Reserve::kLogWrite) > 0; }
   /// Whether a small record may be appended. If not, a batch is being written, so progress follows.
   bool can_queue_record() const { return has_buffer_space() || batches_.empty(); }
+  /// Whether the log has use and space for indexes and snapshots.
+  bool has_index_space() const { return has_index_space_(); }
   /// Segments that may still be opened. The limit is exceeded rather than a record refused.
   int64_t get_free_segment_count() const {
     return static_cast<int64_t>(max_segment_count_) -
