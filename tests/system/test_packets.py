@@ -11,6 +11,7 @@ from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
 
+import eagerpipe
 import pytest
 from capture_records import list_records, read_records
 from conftest import Cluster, ExitCode, parse_lines, run_eagerpipe, wait_until
@@ -158,6 +159,8 @@ def test_credential_reads_only_its_tenant(start_cluster: StartCluster, capture: 
     cluster.run("send", "--stream", "hq", "-", input=PCAP_HEADER + build_record("other"), text=False)
     events = parse_lines(run_eagerpipe("results", "--cluster", analyst, "--wait-streams", 1).stdout)
     assert {event["tenant"] for event in events} == {"acme"}
+    results = eagerpipe.read_results(eagerpipe.Cluster(analyst), "hq")
+    assert [event for result in results for event in result.parse_events()] == events
     answer = query_packets(cluster, client_file=analyst)
     assert answer.records == list_records(capture.read_bytes())
     assert len(fetch_records(cluster, "--all-tenants")) == len(answer.records) + 1

@@ -97,7 +97,7 @@ class Cluster:
         self._preferred_proxy: Address | None = None
         self._seeds = list(_PROXY_SEEDS) if self._proxies else [_parse_address(text) for text in config["seeds"]]
         # A credential is "ep1.KIND.TENANT.ID.SIGNATURE".
-        tenant_credential = self._credentials.get("tap") or self._credentials.get("consumer")
+        tenant_credential = next(filter(None, map(self._credentials.get, ("tap", "consumer", "analyst"))), None)
         self.tenant = tenant_credential.split(".")[2] if tenant_credential else "default"
         self._map = ClusterMap(0, [], [], [])
         self._map_requests: dict[tuple[int, str], Future[ClusterMap]] = {}
@@ -126,7 +126,8 @@ class Cluster:
         if self._path and time.monotonic() > self._renewal_time:
             self._renewal_time = time.monotonic() + _RENEWAL_INTERVAL_S
             self._read_renewed_credentials(self._path)
-        if not (credential := self._credentials.get(kind) or self._credentials.get("admin")):
+        kinds = (kind, "analyst", "admin") if kind == "consumer" else (kind, "admin")
+        if not (credential := next(filter(None, map(self._credentials.get, kinds)), None)):
             raise Error(f"the client configuration has no credentials.{kind}")
         return credential
 
