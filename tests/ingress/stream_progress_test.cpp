@@ -464,6 +464,20 @@ TEST_F(StreamKnownIssue, HangingChunkStallsItsStreamForUnder10Seconds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_seconds(history_->get_max_stall()), 10), "get_max_stall");
 }
 
+// The restore of a few hundred megabytes of flows takes this long, and no chunk is processed meanwhile.
+TEST_F(StreamKnownIssue, MoveOfAStreamWithASlowRestorePausesItForUnder1Second) {
+  schedule_.roles[2].node_count = 2;
+  add_stream(200, 1000, 200ms);
+  schedule_.stages[0].defects = {{"stream0", StageCall::kRestore, 0, Effect::kSlow, 1200ms}};
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(35s);
+  ASSERT_LT(to_seconds(history_->get_max_stall()), 1);
+  execute_request("drain_node", {{"name", get_hop(0).get_name()}});
+  ASSERT_TRUE(wait_for_all_results());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_seconds(history_->get_max_stall()), 1), "get_max_stall");
+}
+
 TEST_F(StreamKnownIssue, DrainStallsAStreamWhoseStateTakesSecondsToSendForUnder1Second) {
   schedule_.stages = {{.snapshot_bytes = 20'000'000}};
   schedule_.port.rate_mbit_s = 100;

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "routing/map_client.h"
 #include "tests/node/control_plane_fixture.h"
@@ -184,22 +185,41 @@ TEST_F(ControlPlaneTest, RefusesAnotherNodeProtocolVersionByName) {
   EXPECT_EQ(get_map().nodes.back().host, "a");
 }
 
-TEST_F(ControlPlaneTest, SendsFirstMapsThroughASlowPortWithoutLosingANode) {
-  constexpr int kSinkCount = 200;
-  for (int index = 0; index < 150; ++index) {
-    create_consumer(fmt::format("{:x}{:x}{:x}", simulation.generate_random(), simulation.generate_random(),
-                                simulation.generate_random()));
+class SlowLeaderPortTest : public ControlPlaneTest {
+ protected:
+  /// Starts 200 nodes, which need a large map. Returns whether the leader declares no node down within 10 s.
+  bool keeps_joining_nodes(double port_rate_mbit_s) {
+    for (int index = 0; index < 150; ++index) {
+      create_consumer(fmt::format("{:x}{:x}{:x}", simulation.generate_random(), simulation.generate_random(),
+                                  simulation.generate_random()));
+    }
+    simulation.run_for(1s);
+    simulation.get_fabric().set_port("controller", 0, {.rate_mbit_s = port_rate_mbit_s});
+    for (int index = 0; index < kSinkCount; ++index) {
+      start("sink-" + std::to_string(index));
+    }
+    for (Duration time{}; time < 10s; time += 50ms) {
+      simulation.run_for(50ms);
+      if (count_running_nodes() != get_map().nodes.size()) {
+        return false;
+      }
+    }
+    return true;
   }
-  simulation.run_for(1s);
-  simulation.get_fabric().set_port("controller", 0, {.rate_mbit_s = 4});
-  for (int index = 0; index < kSinkCount; ++index) {
-    start("sink-" + std::to_string(index));
-  }
-  for (Duration time{}; time < 10s; time += 50ms) {
-    simulation.run_for(50ms);
-    ASSERT_EQ(count_running_nodes(), get_map().nodes.size());
-  }
+
+  static constexpr int kSinkCount = 200;
+};
+
+TEST_F(SlowLeaderPortTest, SendsFirstMapsThroughASlowPortWithoutLosingANode) {
+  ASSERT_TRUE(keeps_joining_nodes(4));
   EXPECT_EQ(nodes.at("sink-199").agent.get_map()->nodes.size(), kSinkCount + 4);
+}
+
+using SlowLeaderPortKnownIssue = SlowLeaderPortTest;
+
+TEST_F(SlowLeaderPortKnownIssue, LeaderWithAFullPortLosesNoNode) {
+  const bool keeps_nodes = keeps_joining_nodes(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_nodes), "keeps_nodes");
 }
 
 TEST_F(ControlPlaneTest, DrainOutlastsMissedHeartbeatsAndEndsWithTheProcess) {

@@ -145,6 +145,8 @@ TEST_P(AddedHolderTest, HolderThatReachesNoOtherHolderIsNeverReportedAsHealthy) 
 TEST_P(AddedHolderTest, HolderThatNoPeerCanConnectToIsNeverReportedAsHealthy) {
   add_holder(false);
   EXPECT_FALSE(wait_for_status(true));
+  const nlohmann::json problems = execute_request("status").body.at("problems");
+  EXPECT_NE(problems.dump().find("node " + name_ + " is unreachable"), std::string::npos) << problems;
 }
 
 INSTANTIATE_TEST_SUITE_P(Roles, AddedHolderTest, testing::Values("ingress", "sink"));
