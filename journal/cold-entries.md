@@ -55,3 +55,7 @@ back and forth: 47 bytes per row. A row now starts its own template beyond 7.
 
 **Wrong guess: writing a run again for each 32 entries that were read is cheap enough.** A standby rescanned its whole copy after each hedged payload, and that then took half of
 the sinks' CPU time. The scan now continues where it ended and unpacks nothing, and unchanged rows are restored.
+
+**Packing is not free for a busy partition of small entries.** In `small_chunks` at 300,000 chunks per second, a partition has over 200 live entries, and packing takes 13% of the sinks' CPU time and 6% of ingress's.
+Rejected: no packing while a partition's entries live for under 4 s on average. That saved about 5% of the sinks' time, but their entries live about that long, so all partitions packed their whole
+backlog in the same second. The p99 rose from 54 and 49 ms to 240 and 153, in alternating runs.
