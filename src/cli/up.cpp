@@ -44,10 +44,14 @@ LocalClusterSpec make_spec(const UpOptions& options) {
   // A local cluster is for trying things out, so its nodes take only the disk space and memory that they need.
   spec.settings.insert(spec.settings.begin(), {"log.preallocate=false", "node.preallocate_memory=false"});
   spec.settings.insert(spec.settings.end(), options.settings.begin(), options.settings.end());
-  if (RoleSpec ingress = spec.get_role(std::string(kIngressRole)); !ingress.has_log_limit) {
+  RoleSpec ingress = spec.get_role(std::string(kIngressRole));
+  if (!ingress.has_log_limit) {
     ingress.log_limit_bytes = kDefaultIngressLogBytes;
-    spec.roles[std::string(kIngressRole)] = std::move(ingress);
   }
+  if (!ingress.has_buffer_limit) {
+    ingress.transfer_buffer_limit_bytes = kDefaultIngressBufferBytes;
+  }
+  spec.roles[std::string(kIngressRole)] = std::move(ingress);
   for (const std::string& name : spec.list_roles()) {
     if (options.nodes_per_role > 0 && name != kControllerRole) {
       RoleSpec role = spec.get_role(name);

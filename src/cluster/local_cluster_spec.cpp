@@ -21,6 +21,7 @@ void read_role(ConfigReader& reader, const std::string& prefix, RoleSpec& role) 
   reader.visit(prefix + "transfer_buffer_limit_bytes", role.transfer_buffer_limit_bytes, BufferPool::kMinLimitBytes,
                UINT64_MAX);
   reader.visit(prefix + "log_limit_bytes", role.log_limit_bytes, LogSettings::kMinShardLimitBytes, UINT64_MAX);
+  role.has_buffer_limit |= static_cast<bool>(reader.get_document().at_path(prefix + "transfer_buffer_limit_bytes"));
   role.has_log_limit |= static_cast<bool>(reader.get_document().at_path(prefix + "log_limit_bytes"));
 }
 

@@ -23,7 +23,8 @@ struct RoleSpec {
   double port_delay_ms = 0;
   uint64_t transfer_buffer_limit_bytes = 256U << 20;
   uint64_t log_limit_bytes = 1U << 30;
-  /// A configuration file has set that.
+  /// A configuration file has set these two.
+  bool has_buffer_limit = false;
   bool has_log_limit = false;
   /// KEY=VALUE node settings, applied after those of the cluster.
   std::vector<std::string> settings;

@@ -233,6 +233,10 @@ NodeConfig read_node_config(ConfigReader& reader) {
   config.data_directory = read_required_path(reader, "node.data_directory");
   if (config.role == kIngressRole) {
     config.log.limit_bytes = kDefaultIngressLogBytes;
+    config.transfer_buffer_limit_bytes = kDefaultIngressBufferBytes;
+    if (!reader.get_document().at_path("log.limit_bytes")) {
+      config.log.preallocation_limit_bytes = kDefaultIngressPreallocationBytes;
+    }
   }
   config.visit_settings(reader);
   check_congestion_control(reader, "network.congestion_control", config.congestion_control);

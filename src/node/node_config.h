@@ -44,6 +44,10 @@ std::string format_cluster_identity(const ClusterIdentity& identity);
 
 /// Its capacity is four checkpoints of a stream at the default limits of the built-in stages.
 inline constexpr uint64_t kDefaultIngressLogBytes = 4ULL << 30;
+/// The rest of that log is rarely used, and writing it would quadruple the time of a node's first start.
+inline constexpr uint64_t kDefaultIngressPreallocationBytes = 1ULL << 30;
+/// One tap may hold about a third of the input reserve, and 5 Gb/s over a round trip of 40 ms need 25 MB of credit.
+inline constexpr uint64_t kDefaultIngressBufferBytes = 512ULL << 20;
 
 /// docs/configuration.md describes each key.
 struct NodeConfig {

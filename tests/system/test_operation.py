@@ -69,6 +69,12 @@ def test_listening_beyond_loopback_needs_tls_or_the_waiver(tmp_path):
     run_eagerpipe("cluster", "certify", "--cluster", tmp_path, "--replace", "sink-0", "127.0.0.1")
     assert "log.limit_bytes = 1073741824" in check(tls).stdout
 
+    node = node.replace('role = "sink"', 'role = "ingress"')
+    settings = check(tls).stdout
+    assert f"node.transfer_buffer_limit_bytes = {512 << 20}" in settings
+    assert f"log.preallocation_limit_bytes = {1 << 30}" in settings
+    assert f"log.preallocation_limit_bytes = {8 << 30}" in check(f"{tls}\nlog.limit_bytes = {4 << 30}").stdout
+
 
 def test_failed_start_leaves_nothing_running(start_cluster):
     cluster = start_cluster("", *SMALL)
