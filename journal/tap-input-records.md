@@ -33,6 +33,35 @@ Most of `PrefixVerifier` does not infer what a record would say. It handles:
 
 Putting every input into the table was rejected for the first reason: the old comparison would have stayed beside the new one.
 
+## Simplifying the rest
+
+With the records, `src/tap` had 9,491 lines, against 9,165 in 0.3.0. It has 9,144 after these changes, which keep every feature and every test's expectation:
+
+| Before | After |
+| --- | --- |
+| Ten getters of a spool, each under its lock, and two source interfaces | One `SourceState`, which is also consistent |
+| Five functions that started a sender or a check | One; a drained source means a check |
+| Two result types for a comparison's and a writer's step | One `SendStep` |
+| Ledger updates through callbacks, and setters with a dirty flag | Records are edited in place; a commit compares the header |
+| A queue of sibling inputs for each stream | One for the job |
+| A connection's records passed a filter and then a cutter | They go from the filter to the spool, as a directory's do, which saves a copy |
+| The merger's own table of files | A file has its packet times |
+
+Deleting the local hints would have saved another 230 lines, and was rejected for the second case of the table above.
+
+## The review's eleven issues that ordinary use reached
+
+| Issue of 0.3.0 | Now | Test |
+| --- | --- | --- |
+| Two untraced simulator seeds | [Errors of the checks](simulator-check-errors.md), and one avoidable loss; fixed | |
+| A directory without its ledger repeats files | Fixed | `test_ring_repeats_no_file` |
+| The same after 0.1.0, if the cursor's file has changed | The cursor has only a name and a time, which [an unsent file can have too](bugs/upgrade/zt1-unsent-file-taken-for-a-cursor-file.md); reported | `test_changed_file_of_a_released_cursor_is_reported` |
+| Four issues of overwrites in place | Fixed, except at a file's first read, which [is ambiguous](tap-sources.md#overwrites-in-place) and reported | `test_tap_overwrite.py` |
+| Two writers' backlog; interleaved uploads | Fixed, except for files that [arrive in turn](tap-sources.md#a-directorys-writers), which are reported | `test_tap_two_writers.py`, `test_tap_connections.py` |
+| A deleted end behind a later generation | Fixed | `DeletedEndBehindALaterGenerationIsAGap` |
+| Future timestamps; a stalled pipe | Fixed, except [beyond the buffer](wrong-results.md#long-runs-of-future-timestamps) and [for the pipe](bugs/tap/ee25-stalled-pipe.md); both are reported as `capture.late_packet` | `LongRunOfFutureTimestampsEndsNoFlow` |
+| A raised `suppress_s`; a secret in `alert.matched` | Fixed | `KeepASuppressionThatIsRaisedFromASharedValue`, `HaveOnlyTheMatchedBytesOfAUrl` |
+
 ## Wrong guesses
 
 - A ledger that is current seemed to need no filter. But a run that is killed halfway through a backlog leaves such a ledger, and the rest of the backlog is in the cluster.

@@ -27,7 +27,8 @@ File names do not identify writers: `eth0-1.pcap` and `eth1-1.pcap` differ as `r
 promised to be one stream. Unlike connections, unsent files can be read in any order, so `FileMerger` interleaves those whose times overlap. Overlap is decided by the
 first and the last packet, not the highest time, because one wrong timestamp would otherwise move the rest of its file behind the whole backlog.
 
-Files that arrive after an overlapping one was sent still split flows, with a notice.
+**What the input cannot tell.** Files that arrive after an overlapping one was sent still split flows. Take one file of 600 s. In history A its writer is the only one, and its results are due. In B a second writer
+delivers those 600 s after any delay. Until then the directory has the same bytes, and stored `flow` events cannot be withdrawn. The tap reports B when that file arrives (`test_file_that_arrives_after_an_overlapping_one_is_reported`).
 
 ## Overwrites in place
 

@@ -29,7 +29,7 @@ MutableByteView ChunkCutter::get_space(size_t size) {
 }
 
 void ChunkCutter::append(ByteView bytes) {
-  std::ranges::copy(bytes, get_space(bytes.size()).begin());
+  std::copy_n(bytes.data(), bytes.size(), get_space(bytes.size()).data());
   commit(bytes.size());
 }
 

@@ -12,7 +12,6 @@
 #include "cli/stop_flag.h"
 #include "config/config_reader.h"
 #include "tap/send_job.h"
-#include "tap/sibling_streams.h"
 
 namespace eagerpipe {
 namespace {
@@ -67,12 +66,11 @@ SendInput open_path(const std::string& path, bool is_followed) {
 /// Opens every input before anything is sent, so that a typing error costs nothing.
 std::vector<SendInput> open_inputs(const SendOptions& options) {
   // A further source gets its confirmation once it is spooled, so its stream's name must not be refused later.
-  if (options.is_followed && !options.listen_addresses.empty() &&
-      options.stream_name.size() > SiblingStreams::kMaxFirstNameBytes) {
+  if (options.is_followed && !options.listen_addresses.empty() && options.stream_name.size() > kMaxFirstNameBytes) {
     throw Error(ExitCode::kUsage,
                 fmt::format("--stream has {} bytes; the limit with --listen --follow is {}, because further sources "
                             "append #2, #3 and so on",
-                            options.stream_name.size(), SiblingStreams::kMaxFirstNameBytes));
+                            options.stream_name.size(), kMaxFirstNameBytes));
   }
   std::vector<SendInput> inputs;
   inputs.reserve(options.paths.size());

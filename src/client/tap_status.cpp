@@ -6,10 +6,14 @@
 
 namespace eagerpipe {
 
-TapStatus create_tap_status(uint64_t spool_bytes, uint64_t spool_limit_bytes) {
+std::string get_host_name() {
   std::array<char, TapStatus::kMaxTextBytes + 1> host_name{};
   gethostname(host_name.data(), TapStatus::kMaxTextBytes);
-  return {EAGERPIPE_VERSION, host_name.data(), spool_bytes, spool_limit_bytes};
+  return host_name.data();
+}
+
+TapStatus create_tap_status(uint64_t spool_bytes, uint64_t spool_limit_bytes) {
+  return {EAGERPIPE_VERSION, get_host_name(), spool_bytes, spool_limit_bytes};
 }
 
 }  // namespace eagerpipe

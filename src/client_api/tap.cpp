@@ -129,7 +129,7 @@ class Tap::Implementation final : private TapStreamHandler {
   }
 
   size_t read_chunk(MutableByteView destination) override {
-    std::ranges::copy(unread_.first(destination.size()), destination.begin());
+    std::copy_n(unread_.data(), destination.size(), destination.data());
     unread_ = unread_.subspan(destination.size());
     return destination.size();
   }

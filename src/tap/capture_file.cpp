@@ -199,8 +199,11 @@ void CaptureFile::pass_bytes(size_t size, const Scan& scan) {
   block_ = valid_bytes < size ? ByteView() : block_.subspan(size);
 }
 
-void CaptureFile::pass_bytes(size_t size) {
-  pass_bytes(size, &CaptureScanner::scan);
+bool CaptureFile::pass_blocks_until(uint64_t size, const std::function<bool()>& is_done) {
+  while (!is_done() && !peek_block(size).empty()) {
+    pass_bytes(block_.size());
+  }
+  return is_done();
 }
 
 void CaptureFile::skip_records(uint64_t end_offset, uint64_t size) {

@@ -37,8 +37,9 @@ class CaptureFile {
   bool follows_damage() const { return follows_damage_; }
   bool has_skipped_damage() const { return !filter_.get_damage().empty(); }
   /// Passes the first `size` bytes of that block.
-  void pass_bytes(size_t size, const Scan& scan);
-  void pass_bytes(size_t size);
+  void pass_bytes(size_t size, const Scan& scan = &CaptureScanner::scan);
+  /// Passes the blocks of the file's first `size` bytes until `is_done`, which it returns.
+  bool pass_blocks_until(uint64_t size, const std::function<bool()>& is_done);
   /// Passes the records of the file's first `size` bytes, until the fingerprint has `end_offset`.
   void skip_records(uint64_t end_offset, uint64_t size);
 

@@ -10,7 +10,8 @@ namespace eagerpipe {
 
 std::optional<InputChunk> CaptureFilter::read_chunk() {
   const bool was_held = held_chunk_.has_value();
-  const bool has_no_more = source_.is_full() || source_.is_exhausted() || source_.is_rest_new();
+  const SourceState state = source_.get_state();
+  const bool has_no_more = state.is_full || state.is_exhausted || state.is_rest_new;
   std::optional<InputChunk> chunk = was_held ? source_.read_fragment() : source_.read_chunk();
   const bool has_read = chunk.has_value();
   if (has_read) {
@@ -27,7 +28,7 @@ std::optional<InputChunk> CaptureFilter::read_chunk() {
     }
     is_delayed |= held_chunk_ && delays_held_chunk(comparison);
   }
-  is_reading_ahead_ = is_delayed && (has_read || source_.is_exhausted());
+  is_reading_ahead_ = is_delayed && (has_read || source_.get_state().is_exhausted);
   if (is_delayed != was_held) {
     source_.seek(is_delayed ? compared_end_ : held_chunk_->end);
   }
@@ -126,11 +127,10 @@ void CaptureFilter::report_withheld_files() {
 
 void CaptureFilter::report_withheld_file(const Comparison& comparison, std::string_view cause) const {
   const CaptureRange& range = comparison.last_range;
-  options_.report_failure(
-      {ExitCode::kBadInput,
-       options_.describe(fmt::format("the first {} bytes of {:?} are not sent, because it starts like a file that the "
-                                     "cluster has; it {}, so if they are new, send it with another --stream",
-                                     range.offset + range.size, range.file_name, cause))});
+  options_.report_failure(ExitCode::kBadInput,
+                          fmt::format("the first {} bytes of {:?} are not sent, because it starts like a file that the "
+                                      "cluster has; it {}, so if they are new, send it with another --stream",
+                                      range.offset + range.size, range.file_name, cause));
 }
 
 }  // namespace eagerpipe

@@ -20,7 +20,7 @@ class CaptureFilter {
   /// As ChunkSource::read_chunk. If it returns nothing while `is_reading_ahead`, the next call continues.
   std::optional<InputChunk> read_chunk();
   bool is_reading_ahead() const { return is_reading_ahead_; }
-  bool is_exhausted() const { return !held_chunk_ && source_.is_exhausted(); }
+  bool is_exhausted() const { return !held_chunk_ && source_.get_state().is_exhausted; }
   /// Some file matches a record that a pending abort can take back.
   bool depends_on_pending_abort() const { return depends_on_pending_abort_; }
   /// Removes the covered bytes from the last chunk, and returns whether any other is left. `prefixes` gets those that

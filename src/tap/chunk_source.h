@@ -110,6 +110,31 @@ struct InputChunk {
   uint64_t find_first_packet_end() const;
 };
 
+/// A consistent snapshot of a source. A file has the defaults.
+struct SourceState {
+  /// What this and earlier processes have released, if the source remembers it.
+  InputPosition released;
+  /// The source has lost that record, and takes its first remaining fragment for the next.
+  bool is_released_position_guessed = false;
+  std::optional<Acceptance> acceptance;
+  /// Without a ledger: whether any process has recorded one, including those of version 0.3.0.
+  bool has_acceptance = false;
+  bool has_ledger = false;
+  /// An input's thread still appends to the source.
+  bool is_writing = false;
+  bool has_published_fragments = false;
+  /// No further chunk comes, although none was the last. A drained source has also released all.
+  bool is_exhausted = false;
+  bool is_drained = false;
+  /// No further chunk comes until some are released, because of the spool's limit or of its file system.
+  bool is_full = false;
+  bool is_file_system_full = false;
+  /// What follows the chunks that were read did not exist when the tap started, so no earlier tap has sent it.
+  bool is_rest_new = false;
+  uint64_t used_bytes = 0;
+  uint64_t limit_bytes = 0;
+};
+
 /// The chunks of one stream. Methods throw Error if the source cannot continue.
 class ChunkSource {
  public:
@@ -125,24 +150,11 @@ class ChunkSource {
   virtual void seek(const InputPosition& /*position*/) {}
   /// The source may forget all before `position`, which is the start or end of a chunk or fragment.
   virtual void release(const InputPosition& /*position*/) {}
-  /// What this and earlier processes have released, if the source remembers it.
-  virtual InputPosition get_released_position() const { return {}; }
-  /// The source has lost that record, and takes its first remaining fragment for the next.
-  virtual bool is_released_position_guessed() const { return false; }
   /// Precedes the release of packets that the cluster has got from this source.
   virtual void record_acceptance(const Acceptance& /*acceptance*/) {}
-  virtual std::optional<Acceptance> get_acceptance() const { return std::nullopt; }
-  /// Without a ledger: whether any process has recorded one, including those of version 0.3.0.
-  virtual bool has_acceptance() const { return false; }
-
-  /// No further chunk comes, although none was the last.
-  virtual bool is_exhausted() const { return false; }
-  /// No further chunk comes until some are released.
-  virtual bool is_full() const { return false; }
-  /// The used bytes and the limit of a spool; both 0 for another source.
-  virtual std::pair<uint64_t, uint64_t> get_spool_usage() const { return {}; }
-  /// What follows the chunks that were read did not exist when the tap started, so no earlier tap has sent it.
-  virtual bool is_rest_new() const { return false; }
+  virtual SourceState get_state() const { return {}; }
+  /// Deletes what a drained source no longer needs.
+  virtual void remove_files() {}
 };
 
 }  // namespace eagerpipe

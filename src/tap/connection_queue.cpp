@@ -13,21 +13,11 @@ bool ConnectionQueue::push_connection(std::shared_ptr<SenderConnection> connecti
   return !is_closed_;
 }
 
-void ConnectionQueue::set_idle_time(TimePoint time) {
-  const std::scoped_lock lock(mutex_);
-  idle_time_ = time;
-}
-
-void ConnectionQueue::close() {
+void ConnectionQueue::close(bool has_ended) {
   const std::scoped_lock lock(mutex_);
   is_closed_ = true;
+  connections_.resize(has_ended ? 0 : connections_.size());
   changed_.notify_one();
-}
-
-void ConnectionQueue::abandon() {
-  const std::scoped_lock lock(mutex_);
-  is_closed_ = true;
-  connections_.clear();
 }
 
 void ConnectionQueue::read_connections(const LiveContext& context) {
@@ -36,9 +26,9 @@ void ConnectionQueue::read_connections(const LiveContext& context) {
     const Duration timeout = context.writer.run_timers() * 1ms;
     std::unique_lock lock(mutex_);
     if (!changed_.wait_for(lock, timeout, [this] { return is_closed_ || !connections_.empty(); })) {
-      const TimePoint idle_time = idle_time_;
+      const TimePoint time = idle_time;
       lock.unlock();
-      reader.advance_quiet_time(idle_time);
+      reader.advance_quiet_time(time);
     } else if (connections_.empty()) {
       return;
     } else {

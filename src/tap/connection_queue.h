@@ -15,21 +15,19 @@ class ConnectionQueue {
  public:
   /// Returns false if the stream has failed.
   bool push_connection(std::shared_ptr<SenderConnection> connection);
-  /// The stream's sender had no further connection until `time`.
-  void set_idle_time(TimePoint time);
-  /// No further connection comes.
-  void close();
-  /// The stream has ended. This resets the queued connections.
-  void abandon();
+  /// No further connection comes. If the stream `has_ended`, this resets the queued ones.
+  void close(bool has_ended);
 
   /// Spools the connections in order, until the queue is closed and empty.
   void read_connections(const LiveContext& context);
+
+  /// The stream's sender had no further connection until this time. It is set after the earlier ones are pushed.
+  std::atomic<TimePoint> idle_time;
 
  private:
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<std::shared_ptr<SenderConnection>> connections_;
-  TimePoint idle_time_;
   bool is_closed_ = false;
 };
 

@@ -15,7 +15,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 /// Further connections wait in the listener's backlog. It is also the limit of the streams.
-constexpr size_t kMaxConnectionCount = SiblingStreams::kMaxStreamCount;
+constexpr size_t kMaxConnectionCount = kMaxInputStreamCount;
 /// The rest of a closed connection arrives at this rate or faster, with pauses of up to kMaxDrainPause, and within
 /// kMaxDrainTime.
 constexpr double kMinDrainBytesPerS = 16'000;
@@ -49,7 +49,7 @@ ConnectionRouter::ConnectionRouter(const LiveContext& context, FileDescriptor li
 
 void ConnectionRouter::run(const std::stop_token& stop_token) {
   // A stream sends what an earlier tap has left in its spool.
-  while (streams_.size() < context_.siblings->get_last_spooled_number()) {
+  while (streams_.size() < context_.siblings.last_spooled_number) {
     add_stream();
   }
   while (!stop_token.stop_requested() && (listener_.is_valid() || !arrivals_.empty())) {
@@ -68,7 +68,7 @@ void ConnectionRouter::run(const std::stop_token& stop_token) {
         return arrival.connection->get_peer_host() == stream.peer_host;
       };
       if (!has_unaccepted_connections && std::ranges::none_of(arrivals_, is_of_stream)) {
-        stream.queue->set_idle_time(start_time);
+        stream.queue->idle_time = start_time;
       }
     }
     if (!has_progress && (listener_.is_valid() || !arrivals_.empty())) {
@@ -76,7 +76,7 @@ void ConnectionRouter::run(const std::stop_token& stop_token) {
     }
   }
   for (const Stream& stream : streams_) {
-    stream.queue->close();
+    stream.queue->close(false);
   }
 }
 
@@ -159,7 +159,7 @@ bool ConnectionRouter::route_connection(Arrival& arrival) {
   if (std::exchange(stream->peer_host, peer_host) != peer_host && stream != &streams_.front()) {
     const auto index = std::ranges::find(streams_, stream->queue, &Stream::queue) - streams_.begin();
     Reporter::print_notice(fmt::format("{} is a further source on {}, so its packets go to stream {:?}", peer_host,
-                                       name_, context_.siblings->get_stream_name(index + 1)));
+                                       name_, get_sibling_name(context_.siblings.first_name, index + 1)));
   }
   stream->connection = arrival.connection;
   stream->connection_number = ++routed_count_;
@@ -205,28 +205,24 @@ bool ConnectionRouter::may_be_draining(Arrival& arrival, const Stream& stream, c
 }
 
 ConnectionRouter::Stream* ConnectionRouter::find_free_stream(const std::string& peer_host) {
-  Stream* unused = nullptr;
-  Stream* least_recent = nullptr;
+  // A stream of that address is best, then an unused one, then a new one, and then the least recently used.
+  const auto get_rank = [&](const Stream& stream) {
+    return stream.peer_host == peer_host ? 0 : stream.connection_number + 1;
+  };
+  Stream* best = nullptr;
   for (Stream& stream : streams_) {
-    if (stream.has_failed || is_open(stream.connection)) {
-      continue;
-    }
-    if (stream.peer_host == peer_host) {
-      return &stream;
-    }
-    unused = unused == nullptr && stream.peer_host.empty() ? &stream : unused;
-    if (least_recent == nullptr || stream.connection_number < least_recent->connection_number) {
-      least_recent = &stream;
+    if (!stream.has_failed && !is_open(stream.connection) && (best == nullptr || get_rank(stream) < get_rank(*best))) {
+      best = &stream;
     }
   }
-  return unused != nullptr ? unused : streams_.size() < kMaxConnectionCount ? &add_stream() : least_recent;
+  return (best != nullptr && get_rank(*best) <= 1) || streams_.size() >= kMaxConnectionCount ? best : &add_stream();
 }
 
 ConnectionRouter::Stream& ConnectionRouter::add_stream() {
   const auto queue = std::make_shared<ConnectionQueue>();
   // The last copy of the input is destroyed when its stream has ended, or cannot start.
-  const std::shared_ptr<ConnectionQueue> input_queue(queue.get(), [queue](ConnectionQueue*) { queue->abandon(); });
-  context_.siblings->add_input(streams_.size() + 1,
+  const std::shared_ptr<ConnectionQueue> input_queue(queue.get(), [queue](ConnectionQueue*) { queue->close(true); });
+  context_.siblings.add_stream(get_sibling_name(context_.siblings.first_name, streams_.size() + 1),
                                {LiveInput::Kind::kSibling,
                                 [input_queue](const LiveContext& context) { input_queue->read_connections(context); }});
   return streams_.emplace_back(Stream{queue});

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "tap/connection_queue.h"
-#include "tap/sibling_streams.h"
 
 namespace eagerpipe {
 

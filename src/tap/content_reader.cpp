@@ -1,7 +1,6 @@
 #include "tap/content_reader.h"
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <cstring>
 
@@ -27,6 +26,12 @@ size_t ContentReader::read_at(uint64_t offset, MutableByteView destination) cons
     }
   }
   return total_size;
+}
+
+Bytes ContentReader::read_range(uint64_t offset, size_t size) const {
+  Bytes bytes(size);
+  bytes.resize(read_at(offset, bytes));
+  return bytes;
 }
 
 size_t ContentReader::read_bytes(MutableByteView destination, bool is_size_known) {
@@ -79,25 +84,14 @@ std::optional<uint64_t> ContentReader::find_nonzero_end(uint64_t preferred_offse
   return nonzero_end;
 }
 
-bool ContentReader::has_only_zeros(uint64_t offset, uint64_t end_offset) const {
-  Bytes bytes(end_offset - offset);
-  return read_at(offset, bytes) == bytes.size() && to_text(bytes).find_first_not_of('\0') == std::string_view::npos;
-}
-
 RangeChecksum ContentReader::compute_checksum(uint64_t offset, uint64_t end_offset) const {
-  Bytes bytes(std::min<uint64_t>(end_offset - offset, kWindowBytes));
-  bytes.resize(read_at(offset, bytes));
+  const Bytes bytes = read_range(offset, std::min<uint64_t>(end_offset - offset, kWindowBytes));
   return {offset, static_cast<uint32_t>(bytes.size()), compute_crc32c(bytes)};
 }
 
-bool ContentReader::has_bytes(uint64_t offset, ByteView bytes) const {
-  std::array<uint8_t, kWindowBytes> window;
-  return read_at(offset, MutableByteView(window).first(bytes.size())) == bytes.size() &&
-         std::equal(bytes.begin(), bytes.end(), window.begin());
-}
-
 bool ContentReader::check_overwritten() {
-  return is_overwritten_ = is_overwritten_ || !has_bytes(0, head_) || !has_bytes(offset_ - tail_.size(), tail_);
+  return is_overwritten_ = is_overwritten_ || read_range(0, head_.size()) != head_ ||
+                           read_range(offset_ - tail_.size(), tail_.size()) != tail_;
 }
 
 }  // namespace eagerpipe

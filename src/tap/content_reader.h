@@ -50,7 +50,9 @@ class ContentReader {
   /// Looks ahead. Returns the offset after some byte that is not 0, preferably near `preferred_offset`, or nothing if
   /// there are only zeros up to `max_offset`. A writer that writes in order has finished all before that byte.
   std::optional<uint64_t> find_nonzero_end(uint64_t preferred_offset, uint64_t max_offset) const;
-  bool has_only_zeros(uint64_t offset, uint64_t end_offset) const;
+  bool has_only_zeros(uint64_t offset, uint64_t end_offset) const {
+    return read_range(offset, end_offset - offset) == Bytes(end_offset - offset);
+  }
   /// Covers at most kWindowBytes from `offset`, which may be anywhere in the file.
   RangeChecksum compute_checksum(uint64_t offset, uint64_t end_offset) const;
   bool has_range(const RangeChecksum& range) const {
@@ -64,7 +66,8 @@ class ContentReader {
  private:
   size_t read_at(uint64_t offset, MutableByteView destination) const;
   void advance(ByteView bytes);
-  bool has_bytes(uint64_t offset, ByteView bytes) const;
+  /// Returns fewer than `size` bytes if the file ends first.
+  Bytes read_range(uint64_t offset, size_t size) const;
 
   std::string name_;
   const FileDescriptor& descriptor_;

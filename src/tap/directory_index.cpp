@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <ranges>
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -47,16 +48,19 @@ bool have_different_content(const Fingerprint& left, const Fingerprint& right) {
          std::max(left.first_packet_end, right.first_packet_end) <= std::min(left.offset, right.offset);
 }
 
+void close_readers(DirectoryIndex::File& file, const CaptureFile* kept_reader = nullptr) {
+  file.sender = file.sender.get() == kept_reader ? std::move(file.sender) : nullptr;
+  file.counter = file.counter.get() == kept_reader ? std::move(file.counter) : nullptr;
+}
+
 }  // namespace
 
 DirectoryIndex::DirectoryIndex(const fs::path& directory, bool is_followed, FileLedger& ledger, SpoolWriter& writer,
                                Reporter& reporter)
     : directory_(directory), is_followed_(is_followed), ledger_(ledger), writer_(writer), reporter_(reporter) {
   // Another directory of the same name has not lost the files that this one lacks.
-  const bool is_same_directory = ledger_.get_input_directory() == fs::canonical(directory);
-  if (!is_same_directory) {
-    ledger_.set_input_directory(fs::canonical(directory));
-  }
+  const std::string path = fs::canonical(directory);
+  const bool is_same_directory = std::exchange(ledger_.header.input_directory, path) == path;
   for (const auto& [id, record] : ledger_.get_records()) {
     if (record.state == State::kGone) {
       gone_listings_by_id_[id] = 0;
@@ -67,7 +71,7 @@ DirectoryIndex::DirectoryIndex(const fs::path& directory, bool is_followed, File
                                 .status = record.status,
                                 .is_status_reliable = record.is_sent};
     } else if (record.state == State::kPresent) {
-      ledger_.update_record(id, [](FileRecord& other) { other.state = State::kSettled; });
+      ledger_.edit_record(id).state = State::kSettled;
     }
   }
 }
@@ -91,12 +95,8 @@ std::vector<uint64_t> DirectoryIndex::apply_listing(const std::vector<ListedFile
     }
   }
 
-  struct PendingFile {
-    int64_t order_time_ns = 0;
-    FileCursor position;
-    uint64_t file_id = 0;
-  };
-  std::vector<PendingFile> pending_files;
+  // The key has the order time and the position.
+  std::multimap<std::pair<int64_t, FileCursor>, uint64_t> pending_files;
   for (auto entry = files_.begin(); entry != files_.end();) {
     File& file = entry->second;
     file.is_unlinked = file.listing_number != listing_number_;
@@ -107,20 +107,15 @@ std::vector<uint64_t> DirectoryIndex::apply_listing(const std::vector<ListedFile
       continue;
     }
     if (file.is_pending && file.retry_time <= Clock::now() && is_due(file)) {
-      pending_files.push_back({compute_order_time_ns(file), get_position(file), entry->first});
+      pending_files.emplace(std::pair(compute_order_time_ns(file), get_position(file)), entry->first);
     }
     ++entry;
   }
   detect_overtaken_series(series_by_id);
   settle_records();
   close_idle_files();
-  std::ranges::sort(pending_files, [](const PendingFile& left, const PendingFile& right) {
-    return left.order_time_ns != right.order_time_ns ? left.order_time_ns < right.order_time_ns
-                                                     : left.position.is_before(right.position);
-  });
-  std::vector<uint64_t> file_ids(pending_files.size());
-  std::ranges::transform(pending_files, file_ids.begin(), &PendingFile::file_id);
-  return file_ids;
+  const auto file_ids = std::views::values(pending_files);
+  return {file_ids.begin(), file_ids.end()};
 }
 
 std::vector<uint64_t> DirectoryIndex::close_input() {
@@ -172,18 +167,16 @@ bool DirectoryIndex::update_unlinked_file(File& file) {
   // An idle reader's final zeros may have been filled since, so the file is read again.
   if (!file.is_pending && file.sender != nullptr && file.sender->is_preallocated()) {
     file.descriptor = open_descriptor(file);
-    file.sender.reset();
-    file.counter.reset();
+    close_readers(file);
     file.is_pending = true;
   }
   file.is_pending |= status->size != file.status.size;
   file.status = *status;
   if (file.is_pending) {
-    ledger_.update_record(file.record_id, [&](FileRecord& record) {
-      record.is_seen &= record.status.size == file.status.size;
-      record.is_sent = false;
-      record.status = file.status;
-    });
+    FileRecord& record = ledger_.edit_record(file.record_id);
+    record.is_seen &= record.status.size == file.status.size;
+    record.is_sent = false;
+    record.status = file.status;
   }
   return file.is_pending;
 }
@@ -211,13 +204,12 @@ void DirectoryIndex::detect_overtaken_series(const SeriesMap& series_by_id) {
         !std::ranges::all_of(series.newest_record_ids, is_gone)) {
       continue;
     }
-    ledger_.update_record(series.newest_record_ids.front(), [&, count = series.changed_file_count](FileRecord& record) {
-      const File* const file = find_file(record.file_id);
-      const bool is_overwritten = file != nullptr && get_record(*file).name == record.name;
-      // A ring has come round. Files that are removed may instead have been complete, and taken by their user.
-      record.is_seen &= !is_overwritten || count < 2;
-      record.may_have_grown = listing_number_ == 1 || count > (is_overwritten ? 1 : 0);
-    });
+    FileRecord& record = ledger_.edit_record(series.newest_record_ids.front());
+    const File* const file = find_file(record.file_id);
+    const bool is_overwritten = file != nullptr && get_record(*file).name == record.name;
+    // A ring has come round. Files that are removed may instead have been complete, and taken by their user.
+    record.is_seen &= !is_overwritten || series.changed_file_count < 2;
+    record.may_have_grown = listing_number_ == 1 || series.changed_file_count > (is_overwritten ? 1 : 0);
   }
 }
 
@@ -245,8 +237,7 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
   file.is_status_reliable = entry.is_status_reliable;
   file.series_id = compute_series_id(entry.name);
   file.is_pending = true;
-  const std::string old_name = record.name;
-  ledger_.update_record(record_id, [&](FileRecord& changed) { changed.name = entry.name; });
+  const std::string old_name = std::exchange(ledger_.edit_record(record_id).name, entry.name);
   const bool was_readable = file.retry_time <= Clock::now();
   try {
     for (std::unique_ptr<CaptureFile>* reader : {&file.sender, &file.counter}) {
@@ -271,22 +262,20 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
   if (is_replaced) {
     // The listing found new bytes, and a truncation removed them before they were read.
     const bool has_lost_bytes = (has_shrunk || has_grown) && file.status.size < entry.status.size;
-    ledger_.update_record(record_id, [&](FileRecord& gone) {
-      gone.name = old_name;
-      gone.is_seen &= !has_lost_bytes;
-    });
+    FileRecord& gone = ledger_.edit_record(record_id);
+    gone.name = old_name;
+    gone.is_seen &= !has_lost_bytes;
   }
-  ledger_.update_record(file.record_id, [&](FileRecord& changed) {
-    const bool is_unmodified = changed.status.size == file.status.size &&
-                               changed.status.modification_time_ns == file.status.modification_time_ns;
-    if (!is_unmodified && changed.counted_packet_count == FileRecord::kWithheld) {
-      changed.counted_packet_count = 0;
-    }
-    changed.is_seen = file.status.size == 0 || (changed.is_seen && is_unmodified);
-    changed.status = file.status;
-    changed.status.change_time_ns = file.is_status_reliable ? file.status.change_time_ns : 0;
-    changed.is_sent = false;
-  });
+  FileRecord& changed = ledger_.edit_record(file.record_id);
+  const bool is_unmodified = changed.status.size == file.status.size &&
+                             changed.status.modification_time_ns == file.status.modification_time_ns;
+  if (!is_unmodified && changed.counted_packet_count == FileRecord::kWithheld) {
+    changed.counted_packet_count = 0;
+  }
+  changed.is_seen = file.status.size == 0 || (changed.is_seen && is_unmodified);
+  changed.status = file.status;
+  changed.status.change_time_ns = file.is_status_reliable ? file.status.change_time_ns : 0;
+  changed.is_sent = false;
   return is_replaced || has_grown;
 }
 
@@ -296,9 +285,7 @@ void DirectoryIndex::identify_content(File& file) {
     return;
   }
   const Fingerprint& content = reader->get_fingerprint();
-  for (ByteView block; content.get_key() == 0 && !(block = reader->peek_block(file.status.size)).empty();) {
-    reader->pass_bytes(block.size());
-  }
+  reader->pass_blocks_until(file.status.size, [&] { return content.get_key() != 0; });
   if (reader->is_overwritten()) {
     replace_record(file);
     return;
@@ -335,20 +322,15 @@ FileDescriptor DirectoryIndex::open_descriptor(const File& file) const {
   if (file.get_descriptor().is_valid()) {
     return FileDescriptor(::fcntl(file.get_descriptor().get(), F_DUPFD_CLOEXEC, 0));
   }
-  return FileDescriptor(::open((directory_ / get_record(file).name).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-}
-
-bool DirectoryIndex::is_present(uint64_t record_id) const {
-  const auto entry = ledger_.get_records().find(record_id);
-  return entry != ledger_.get_records().end() && entry->second.state == State::kPresent;
+  return FileDescriptor(::open(get_path(get_record(file)).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
 }
 
 std::unique_ptr<CaptureFile> DirectoryIndex::open_reader(const File& file, size_t read_bytes) const {
   const FileRecord& record = get_record(file);
-  const fs::path path = directory_ / record.name;
+  const std::string path = get_path(record);
   FileDescriptor descriptor = open_descriptor(file);
   if (!descriptor.is_valid() && errno != ENOENT) {
-    throw FileReadError(fmt::format("cannot read {:?}: {}", path.string(), std::strerror(errno)));
+    throw FileReadError(fmt::format("cannot read {:?}: {}", path, std::strerror(errno)));
   }
   return has_file_id(descriptor, directory_, record.file_id)
              ? std::make_unique<CaptureFile>(path, std::move(descriptor), read_bytes, writer_.get_chunk_bytes())
@@ -381,7 +363,7 @@ std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_b
     ledger_.add_record({.state = State::kSettled, .seen = *check.equal_packets, .sent = *check.equal_packets});
   } else if (check.state == OverwriteCheck::State::kEdited) {
     Reporter::print_notice(fmt::format("{:?} has changed in place, so its unchanged packets may be sent again",
-                                       (directory_ / get_record(file).name).string()));
+                                       get_path(get_record(file))));
     if (get_record(file).seen.get_key() != 0) {
       replace_record(file);
     }
@@ -398,19 +380,17 @@ bool DirectoryIndex::is_tail_sent(const File& file) const {
 void DirectoryIndex::wait_for_overwrite(File& file) {
   if (get_record(file).seen.get_key() != 0) {
     // The writer has not reached the old end, so the old capture has grown since it was read.
-    ledger_.update_record(file.record_id,
-                          [&](FileRecord& old) { old.is_seen &= file.status.size <= old.tail.file_bytes; });
+    ledger_.edit_record(file.record_id).is_seen &= file.status.size <= get_record(file).tail.file_bytes;
     replace_record(file);
   }
-  ledger_.update_record(file.record_id, [](FileRecord& record) {
-    record.is_seen = false;
-    record.tail.is_being_overwritten = true;
-  });
+  FileRecord& record = ledger_.edit_record(file.record_id);
+  record.is_seen = false;
+  record.tail.is_being_overwritten = true;
   if (!std::exchange(file.retry_time, Clock::now() + kOverwriteCheckInterval)) {
     Reporter::print_notice(
         fmt::format("waiting: {:?} is being overwritten in place; it is sent once its writer has replaced or truncated "
                     "all old packets, and closed it",
-                    (directory_ / get_record(file).name).string()));
+                    get_path(get_record(file))));
   }
   file.is_pending = false;
   file.is_finished = true;
@@ -425,31 +405,25 @@ void DirectoryIndex::count_withheld_capture(const File& file, uint64_t key) {
     writer_.add_dropped_packets(1);
     reporter_.report_failure({ExitCode::kFailure, describe_loss(get_record(file), false, 1)});
   }
-  ledger_.update_record(file.record_id, [key](FileRecord& record) { record.tail.successor_key = key; });
+  ledger_.edit_record(file.record_id).tail.successor_key = key;
 }
 
 void DirectoryIndex::record_content(File& file, CaptureFile& reader) {
   const Fingerprint& content = reader.get_fingerprint();
   if (have_different_content(get_record(file).seen, content)) {
     // `reader` has the new content, and stays valid.
-    std::unique_ptr<CaptureFile> counter = file.counter.get() == &reader ? std::move(file.counter) : nullptr;
-    std::unique_ptr<CaptureFile> sender = file.sender.get() == &reader ? std::move(file.sender) : nullptr;
-    replace_record(file);
-    file.counter = std::move(counter);
-    file.sender = std::move(sender);
+    replace_record(file, &reader);
   }
-  if (content.get_key() != 0) {
-    file.first_time_ns = reader.get_scanner().get_first_time_ns();
+  if (content.get_key() != 0 && !file.times) {
+    file.times = PacketTimes{reader.get_scanner().get_first_time_ns()};
   }
   if (content.offset > get_record(file).seen.offset) {
-    const std::optional<FileTail> tail = reader.compute_tail(false);
-    ledger_.update_record(file.record_id, [&](FileRecord& record) {
-      record.tail = tail.value_or(record.tail);
-      record.seen = content;
-      record.is_seen = false;
-      record.has_unreadable_packet = false;
-      record.damage.clear();
-    });
+    FileRecord& record = ledger_.edit_record(file.record_id);
+    record.tail = reader.compute_tail(false).value_or(record.tail);
+    ledger_.set_seen(file.record_id, content);
+    record.is_seen = false;
+    record.has_unreadable_packet = false;
+    record.damage.clear();
   }
 }
 
@@ -461,21 +435,19 @@ bool DirectoryIndex::record_end(File& file, CaptureFile& reader) {
     is_listing_stale_ = true;
     return false;
   }
-  std::optional<FileTail> tail = reader.compute_tail(true);
-  if (tail) {
-    tail->modification_time_ns = file.status.modification_time_ns;
+  FileRecord& record = ledger_.edit_record(file.record_id);
+  if (const std::optional<FileTail> tail = reader.compute_tail(true)) {
+    record.tail = *tail;
+    record.tail.modification_time_ns = file.status.modification_time_ns;
   }
-  ledger_.update_record(file.record_id, [&](FileRecord& record) {
-    record.is_seen = true;
-    record.tail = tail.value_or(record.tail);
-    record.damage = reader.describe_damage();
-    record.is_truncated = reader.is_truncated();
-    record.has_unreadable_packet = reader.has_unreadable_packet();
-  });
+  record.is_seen = true;
+  record.damage = reader.describe_damage();
+  record.is_truncated = reader.is_truncated();
+  record.has_unreadable_packet = reader.has_unreadable_packet();
   return true;
 }
 
-void DirectoryIndex::replace_record(File& file) {
+void DirectoryIndex::replace_record(File& file, const CaptureFile* kept_reader) {
   const FileRecord& record = get_record(file);
   const uint64_t record_id =
       ledger_.add_record({.name = record.name, .file_id = record.file_id, .is_seen = true, .tail = record.tail});
@@ -488,14 +460,13 @@ void DirectoryIndex::replace_record(File& file) {
       is_listing_stale_ = true;
     }
   }
-  file.sender.reset();
-  file.counter.reset();
-  file.first_time_ns.reset();
+  close_readers(file, kept_reader);
+  file.times.reset();
   file.is_damage_reported = false;
 }
 
 void DirectoryIndex::retire_record(uint64_t record_id) {
-  ledger_.update_record(record_id, [](FileRecord& record) { record.state = State::kGone; });
+  ledger_.edit_record(record_id).state = State::kGone;
   gone_listings_by_id_[record_id] = listing_number_;
   // A copy that was incomplete at its turn may now be the only file with the rest.
   for (const FileRecord* other : ledger_.find_records(ledger_.get_record(record_id).seen.get_key())) {
@@ -513,16 +484,15 @@ void DirectoryIndex::postpone_file(File& file, const FileReadError& error) {
   }
   file.is_pending = false;
   file.is_finished = true;
-  file.sender.reset();
-  file.counter.reset();
+  close_readers(file);
 }
 
 void DirectoryIndex::finish_file(File& file) {
   file.is_pending = false;
   file.is_finished = true;
   file.counter.reset();
-  ledger_.update_record(file.record_id, [](FileRecord& record) { record.is_sent = true; });
-  const FileRecord& record = get_record(file);
+  FileRecord& record = ledger_.edit_record(file.record_id);
+  record.is_sent = true;
   if (!record.damage.empty() && !record.is_truncated) {
     report_damage(file, false);
   }
@@ -563,7 +533,7 @@ void DirectoryIndex::settle_records() {
       Reporter::print_notice(
           fmt::format("{:?} was the newest file of its writer when it was last listed, and is gone; "
                       "packets that came and went meanwhile cannot be counted",
-                      (directory_ / record.name).string()));
+                      get_path(record)));
     }
     // The newest ids are kept longest.
     if (record.seen.get_key() != 0) {
@@ -577,8 +547,8 @@ void DirectoryIndex::settle_records() {
 }
 
 std::string DirectoryIndex::describe_loss(const FileRecord& record, bool is_exact, uint64_t packet_count) const {
-  return fmt::format("{:?} was removed or overwritten before it was sent; {}{} packets are dropped",
-                     (directory_ / record.name).string(), is_exact ? "" : "at least ", packet_count);
+  return fmt::format("{:?} was removed or overwritten before it was sent; {}{} packets are dropped", get_path(record),
+                     is_exact ? "" : "at least ", packet_count);
 }
 
 bool DirectoryIndex::has_unreadable_successor(const FileRecord& record) const {
@@ -625,7 +595,7 @@ uint64_t DirectoryIndex::count_lost_packets(uint64_t record_id, uint64_t unseen_
   }
   // The writer may commit before it appends, so the record changes afterwards.
   writer_.add_dropped_packets(packet_count - accounted_count);
-  ledger_.update_record(record_id, [&](FileRecord& counted) { counted.counted_packet_count = packet_count; });
+  ledger_.edit_record(record_id).counted_packet_count = packet_count;
   return packet_count - accounted_count;
 }
 
@@ -649,7 +619,7 @@ void DirectoryIndex::finish() {
   std::unordered_map<uint64_t, FileCursor> newest_files_by_series;
   for (const auto& [file_id, file] : files_) {
     FileCursor& newest = newest_files_by_series[file.series_id];
-    newest = std::max(newest, get_position(file), std::mem_fn(&FileCursor::is_before));
+    newest = std::max(newest, get_position(file));
   }
   for (auto& [file_id, file] : files_) {
     const FileRecord& record = get_record(file);
@@ -657,11 +627,11 @@ void DirectoryIndex::finish() {
       reporter_.report_failure(
           {ExitCode::kFailure,
            fmt::format("{:?} is not sent, because its overwrite has not finished; the next run tries again",
-                       (directory_ / record.name).string())});
+                       get_path(record))});
     }
     if (record.is_seen && record.sent.offset <= record.seen.offset &&
         record.sent.packet_count == record.seen.packet_count && !record.damage.empty()) {
-      report_damage(file, !get_position(file).is_before(newest_files_by_series[file.series_id]) ||
+      report_damage(file, !(get_position(file) < newest_files_by_series[file.series_id]) ||
                               Duration(get_wall_time_ns() - file.status.modification_time_ns) < kAbandonedFileAge);
     }
   }

@@ -19,6 +19,16 @@ inline constexpr uint64_t kMaxStaleListingCount = 20;
 /// Keeps a ledger's records in step with a directory, and counts the packets that leave it unsent.
 class DirectoryIndex {
  public:
+  /// Those of a file's content, for the FileMerger.
+  struct PacketTimes {
+    int64_t first_ns = 0;
+    /// The file has no unsent packet before this time.
+    int64_t next_ns = first_ns;
+    /// The time of its last packet when it had `measured_bytes`.
+    int64_t last_ns = INT64_MIN;
+    uint64_t measured_bytes = 0;
+  };
+
   /// A present file.
   struct File {
     uint64_t record_id = 0;
@@ -32,8 +42,8 @@ class DirectoryIndex {
     /// It is no longer listed, but still open.
     bool is_unlinked = false;
     bool is_damage_reported = false;
-    /// Of its first packet, if this process has read that.
-    std::optional<int64_t> first_time_ns;
+    /// Set once this process has read its first packet.
+    std::optional<PacketTimes> times;
     /// It was modified without growing since `sender` was opened, so what that has passed must be compared again.
     bool needs_comparison = false;
     /// It was read to its end, or has failed, since close_input.
@@ -66,9 +76,8 @@ class DirectoryIndex {
   /// Null if the file is gone.
   File* find_file(uint64_t file_id);
   const FileRecord& get_record(const File& file) const { return ledger_.get_record(file.record_id); }
+  std::string get_path(const FileRecord& record) const { return directory_ / record.name; }
   FileCursor get_position(const File& file) const { return {file.status.modification_time_ns, get_record(file).name}; }
-
-  bool is_present(uint64_t record_id) const;
 
   /// Opens the file at its start. Returns null if it is gone. Throws FileReadError.
   std::unique_ptr<CaptureFile> open_reader(const File& file, size_t read_bytes) const;
@@ -79,8 +88,9 @@ class DirectoryIndex {
   void record_content(File& file, CaptureFile& reader);
   /// Records that `reader` has passed all that the listing found. Returns false if the file was overwritten instead.
   bool record_end(File& file, CaptureFile& reader);
-  /// Gives the file a new record, and closes its readers. Ends is_pending if the file is shorter than it was listed.
-  void replace_record(File& file);
+  /// Gives the file a new record, and closes its readers other than `kept_reader`. Ends is_pending if the file is
+  /// shorter than it was listed.
+  void replace_record(File& file, const CaptureFile* kept_reader = nullptr);
   /// The file has no unsent bytes. This may destroy `file`.
   void finish_file(File& file);
   /// Reports `error`. The record stays unsent, so a later listing or run continues with it.

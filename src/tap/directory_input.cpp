@@ -40,7 +40,7 @@ class DirectoryReader {
   void run() {
     refresh();
     // A listing can miss a file that is renamed meanwhile, and only a known file is noticed to be missing.
-    if (is_followed_ || ledger_.get_released_cursor()) {
+    if (is_followed_ || ledger_.header.released_cursor) {
       refresh();
     }
     migrate_directory_cursor(directory_, is_followed_, queue_, index_, context_);
@@ -89,7 +89,7 @@ class DirectoryReader {
       if (record.state != FileRecord::State::kPresent || !record.is_seen || record.sent.offset <= record.seen.offset) {
         continue;
       }
-      const std::string prefix = fmt::format("{:?} is not sent, because it ", (directory_ / record.name).string());
+      const std::string prefix = fmt::format("{:?} is not sent, because it ", index_.get_path(record));
       if (compare_with_longer_files(record.seen) == Comparison::kPrefix) {
         Reporter::print_notice(prefix + "is the start of a file that was");
       } else {
@@ -123,7 +123,7 @@ class DirectoryReader {
       listing_error_.clear();
       return listing;
     } catch (const Error& error) {
-      if (!is_followed_ || context_.is_stopping || ledger_.get_released_cursor()) {
+      if (!is_followed_ || context_.is_stopping || ledger_.header.released_cursor) {
         throw;
       }
       if (std::exchange(listing_error_, error.what()) != error.what()) {
@@ -154,45 +154,33 @@ class DirectoryReader {
       }
       return false;
     }
-    if (writer_.has_space(kReservedBytes)) {
-      read_or_postpone(*file, &DirectoryReader::send_block);
-      writer_.run_timers();
-    } else if (!count_next_block()) {
+    const bool has_space = writer_.has_space(kReservedBytes);
+    file = has_space ? file : find_pending_file(next_counted_index_, true);
+    if (file == nullptr) {
       writer_.publish();
       writer_.wait_for_release();
+      return true;
+    }
+    try {
+      has_space ? send_block(*file) : count_block(*file);
+    } catch (const FileReadError& error) {
+      index_.postpone_file(*file, error);
+    }
+    if (has_space) {
+      writer_.run_timers();
     }
     return true;
   }
 
-  /// Advances `index` in the queue to the first pending file.
-  File* find_pending_file(size_t& index) {
+  /// Advances `index` in the queue to the first pending file; with `is_uncounted`, to one that is not counted.
+  File* find_pending_file(size_t& index, bool is_uncounted = false) {
     for (; index < queue_.size(); ++index) {
-      if (File* const file = index_.find_file(queue_[index]); file != nullptr && file->is_pending) {
+      if (File* const file = index_.find_file(queue_[index]);
+          file != nullptr && file->is_pending && !(is_uncounted && index_.get_record(*file).is_seen)) {
         return file;
       }
     }
     return nullptr;
-  }
-
-  /// Returns false if every pending packet is counted.
-  bool count_next_block() {
-    File* file = nullptr;
-    while ((file = find_pending_file(next_counted_index_)) != nullptr && index_.get_record(*file).is_seen) {
-      ++next_counted_index_;
-    }
-    if (file == nullptr) {
-      return false;
-    }
-    read_or_postpone(*file, &DirectoryReader::count_block);
-    return true;
-  }
-
-  void read_or_postpone(File& file, void (DirectoryReader::*read_block)(File&)) {
-    try {
-      (this->*read_block)(file);
-    } catch (const FileReadError& error) {
-      index_.postpone_file(file, error);
-    }
   }
 
   void count_block(File& file) {
@@ -228,7 +216,7 @@ class DirectoryReader {
         return writer_.write_records(scanner, bytes, false, describe_next_range(file));
       });
       index_.record_content(file, sender);
-      set_sent(file, sender.get_fingerprint());
+      ledger_.edit_record(file.record_id).sent = sender.get_fingerprint();
       report_overlap(file, {sender.get_scanner().get_first_time_ns(), sender.get_scanner().get_time_ns()},
                      is_first_block);
     } else if (index_.record_end(file, sender)) {
@@ -265,7 +253,7 @@ class DirectoryReader {
           fmt::format("{:?} overlaps the packet times of a file that was sent before it arrived, which can split their "
                       "flows; give each "
                       "writer a directory of its own",
-                      (directory_ / index_.get_record(file).name).string()));
+                      index_.get_path(index_.get_record(file))));
     }
   }
 
@@ -273,8 +261,7 @@ class DirectoryReader {
   void count_skipped_damage(const File& file) {
     if (const FileRecord& record = index_.get_record(file); record.counted_packet_count <= record.sent.packet_count) {
       writer_.add_dropped_packets(1);
-      ledger_.update_record(file.record_id,
-                            [](FileRecord& counted) { counted.counted_packet_count = counted.sent.packet_count + 1; });
+      ledger_.edit_record(file.record_id).counted_packet_count = record.sent.packet_count + 1;
     }
   }
 
@@ -322,7 +309,7 @@ class DirectoryReader {
     if (!candidates.empty() && sent.offset == reader->get_fingerprint().offset &&
         sent.offset >= index_.get_record(file).sent.offset) {
       // Exactly this content was sent. Without a sender, the longer candidates are compared again if it grows.
-      set_sent(file, sent);
+      ledger_.edit_record(file.record_id).sent = sent;
       file.sender.reset();
       index_.finish_file(file);
       return;
@@ -337,7 +324,7 @@ class DirectoryReader {
       index_.record_content(file, *reader);
       return;
     }
-    set_sent(file, covered);
+    ledger_.edit_record(file.record_id).sent = covered;
     if (is_at_end && covered.offset >= reader->get_fingerprint().offset) {
       file.sender =
           covered.offset == reader->get_fingerprint().offset && !is_idle(file, *reader) ? std::move(reader) : nullptr;
@@ -422,10 +409,6 @@ class DirectoryReader {
       });
     }
     return longest;
-  }
-
-  void set_sent(const File& file, const Fingerprint& sent) {
-    ledger_.update_record(file.record_id, [&](FileRecord& record) { record.sent = sent; });
   }
 
   fs::path directory_;

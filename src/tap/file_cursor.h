@@ -16,7 +16,7 @@ struct FileCursor {
   /// In the decompressed content; kWholeFile after its end.
   uint64_t offset = 0;
 
-  bool is_before(const FileCursor& other) const {
+  bool operator<(const FileCursor& other) const {
     // tcpdump numbers its files without leading zeros.
     return modification_time_ns != other.modification_time_ns ? modification_time_ns < other.modification_time_ns
                                                               : ::strverscmp(name.c_str(), other.name.c_str()) < 0;

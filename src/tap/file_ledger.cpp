@@ -3,6 +3,7 @@
 #include "tap/file_ledger.h"
 
 #include <cerrno>
+#include <ranges>
 
 #include <cereal/types/optional.hpp>
 #include <fcntl.h>
@@ -51,24 +52,19 @@ bool FileLedger::exists(const fs::path& spool_directory) {
 FileLedger::FileLedger(const fs::path& spool_directory)
     : path_(spool_directory / kFileName), file_(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)) {
   check_spool_operation(file_.is_valid(), "open", path_);
-  load();
-}
-
-void FileLedger::load() {
   const std::string content = read_file(path_);
   while (const std::optional<ByteView> payload = parse_commit(to_bytes(content).subspan(file_bytes_))) {
     apply_commit(*payload);
     file_bytes_ += kCommitHeaderBytes + payload->size();
     compacted_bytes_ = compacted_bytes_ == 0 ? file_bytes_ : compacted_bytes_;
   }
+  committed_header_ = encode_header(header.writer_state);
   // A crash leaves only the last commit incomplete. Spool detects damage to that one.
-  for (uint32_t version = 1; version <= kFormatVersion; ++version) {
-    const Bytes marker = encode(version);
-    for (size_t index = file_bytes_ + kCommitHeaderBytes;
-         (index = content.find(to_text(marker), index + 1)) != std::string::npos;) {
-      if (parse_commit(to_bytes(content).subspan(index - kCommitHeaderBytes))) {
-        throw_ledger_damage(path_.parent_path());
-      }
+  for (size_t index = file_bytes_ + 1; index + kCommitHeaderBytes + sizeof kFormatVersion <= content.size(); ++index) {
+    const ByteView rest = to_bytes(content).subspan(index);
+    if (decode<uint32_t>(rest.subspan(kCommitHeaderBytes, sizeof kFormatVersion)) - 1 < kFormatVersion &&
+        parse_commit(rest)) {
+      throw_ledger_damage(spool_directory);
     }
   }
   // The last commit may be in the page cache only, and its fragments are about to be sent.
@@ -82,26 +78,22 @@ void FileLedger::apply_commit(ByteView payload) {
   if (version == 0 || version > kFormatVersion) {
     throw Error(ExitCode::kFailure, fmt::format("{} has the unknown version {}", path_.string(), version));
   }
-  reader(header_.writer_state, header_.input_directory, header_.released_cursor);
+  reader(header.writer_state, header.input_directory, header.released_cursor);
   while (!reader.get_remaining().empty()) {
     uint64_t id = 0;
     reader(id);
-    std::optional<FileRecord> record =
-        version == kFormatVersion ? read_record(reader) : read_earlier_ledger_record(reader, version);
-    if (records_.contains(id)) {
-      extract_record(id);
-    }
-    if (record) {
-      insert_record(id, std::move(*record));
-    }
+    set_record(id, version == kFormatVersion ? read_record(reader) : read_earlier_ledger_record(reader, version));
     next_id_ = std::max(next_id_, id + 1);
   }
 }
 
-Bytes FileLedger::encode_commit(const std::set<uint64_t>& ids) const {
-  Bytes payload;
+Bytes FileLedger::encode_header(const SpoolWriter::State& writer_state) const {
+  return encode(kFormatVersion, writer_state, header.input_directory, header.released_cursor);
+}
+
+Bytes FileLedger::encode_commit(const auto& ids) const {
+  Bytes payload = encode_header(header.writer_state);
   ByteWriter writer(payload);
-  writer(kFormatVersion, header_.writer_state, header_.input_directory, header_.released_cursor);
   for (const uint64_t id : ids) {
     const auto entry = records_.find(id);
     writer(id, entry == records_.end() ? Bytes() : encode(entry->second));
@@ -112,13 +104,17 @@ Bytes FileLedger::encode_commit(const std::set<uint64_t>& ids) const {
 }
 
 bool FileLedger::has_changes(const SpoolWriter::State& writer_state) const {
-  return is_header_changed_ || !changed_ids_.empty() ||
-         writer_state.end.position.index != header_.writer_state.end.position.index;
+  return !changed_ids_.empty() || encode_header(writer_state) != committed_header_;
 }
 
 void FileLedger::commit(const SpoolWriter::State& writer_state) {
-  header_.writer_state = writer_state;
-  is_header_changed_ = true;
+  header.writer_state = writer_state;
+  for (const uint64_t id : changed_ids_) {
+    if (const auto entry = records_.find(id);
+        entry != records_.end() && entry->second.state == FileRecord::State::kSettled) {
+      settled_ids_.insert(id);
+    }
+  }
   while (settled_ids_.size() > kMaxSettledCount) {
     remove_record(*settled_ids_.begin());
   }
@@ -130,18 +126,14 @@ void FileLedger::commit(const SpoolWriter::State& writer_state) {
   check_file_operation(::fdatasync(file_.get()) == 0, "synchronize", path_);
   file_bytes_ += commit.size();
   changed_ids_.clear();
-  is_header_changed_ = false;
+  committed_header_ = encode_header(writer_state);
   if (file_bytes_ > 2 * compacted_bytes_ + kMinCompactionBytes) {
     compact();
   }
 }
 
 void FileLedger::compact() {
-  std::set<uint64_t> ids;
-  for (const auto& [id, record] : records_) {
-    ids.insert(ids.end(), id);
-  }
-  const Bytes snapshot = encode_commit(ids);
+  const Bytes snapshot = encode_commit(std::views::keys(records_));
   // On a full file system, a later commit tries again.
   if (fs::space(path_).available < 2 * snapshot.size()) {
     return;
@@ -152,56 +144,42 @@ void FileLedger::compact() {
   file_bytes_ = compacted_bytes_ = snapshot.size();
 }
 
-void FileLedger::set_input_directory(std::string directory) {
-  header_.input_directory = std::move(directory);
-  is_header_changed_ = true;
-}
-
-void FileLedger::set_released_cursor(std::optional<FileCursor> cursor) {
-  header_.released_cursor = std::move(cursor);
-  is_header_changed_ = true;
-}
-
-void FileLedger::insert_record(uint64_t id, FileRecord record) {
-  if (record.seen.get_key() != 0) {
-    ids_by_key_.emplace(record.seen.get_key(), id);
+void FileLedger::set_record(uint64_t id, std::optional<FileRecord> record) {
+  if (const auto node = records_.extract(id)) {
+    ids_by_key_.erase({node.mapped().seen.get_key(), id});
+    settled_ids_.erase(id);
   }
-  if (record.state == FileRecord::State::kSettled) {
+  if (record && record->seen.get_key() != 0) {
+    ids_by_key_.emplace(record->seen.get_key(), id);
+  }
+  if (record && record->state == FileRecord::State::kSettled) {
     settled_ids_.insert(id);
   }
-  records_.emplace(id, std::move(record));
-}
-
-FileRecord FileLedger::extract_record(uint64_t id) {
-  auto node = records_.extract(id);
-  EAGERPIPE_CHECK(!node.empty());
-  ids_by_key_.erase({node.mapped().seen.get_key(), id});
-  settled_ids_.erase(id);
-  return std::move(node.mapped());
+  if (record) {
+    records_.emplace(id, std::move(*record));
+  }
 }
 
 uint64_t FileLedger::add_record(FileRecord record) {
-  insert_record(next_id_, std::move(record));
+  set_record(next_id_, std::move(record));
   changed_ids_.insert(next_id_);
   return next_id_++;
 }
 
-void FileLedger::update_record(uint64_t id, const std::function<void(FileRecord&)>& update) {
-  FileRecord& record = records_.at(id);
-  const uint64_t key = record.seen.get_key();
-  update(record);
-  if (record.seen.get_key() != key) {
-    ids_by_key_.erase({key, id});
-    ids_by_key_.emplace(record.seen.get_key(), id);
-  }
-  if (record.state == FileRecord::State::kSettled) {
-    settled_ids_.insert(id);
-  }
+FileRecord& FileLedger::edit_record(uint64_t id) {
   changed_ids_.insert(id);
+  return records_.at(id);
+}
+
+void FileLedger::set_seen(uint64_t id, const Fingerprint& seen) {
+  ids_by_key_.erase({std::exchange(edit_record(id).seen, seen).get_key(), id});
+  if (seen.get_key() != 0) {
+    ids_by_key_.emplace(seen.get_key(), id);
+  }
 }
 
 void FileLedger::remove_record(uint64_t id) {
-  extract_record(id);
+  set_record(id, std::nullopt);
   changed_ids_.insert(id);
 }
 

@@ -70,6 +70,16 @@ class FileLedger {
  public:
   using Records = std::map<uint64_t, FileRecord>;
 
+  /// The next commit stores its changes.
+  struct Header {
+    /// At the last commit.
+    SpoolWriter::State writer_state;
+    /// The directory whose files are present.
+    std::string input_directory;
+    /// Set until the files that version 0.1.0 has sent are recorded.
+    std::optional<FileCursor> released_cursor;
+  };
+
   static constexpr size_t kMaxSettledCount = 65'536;
 
   static bool exists(const std::filesystem::path& spool_directory);
@@ -78,48 +88,36 @@ class FileLedger {
   explicit FileLedger(const std::filesystem::path& spool_directory);
 
   std::filesystem::path get_directory() const { return path_.parent_path(); }
-  /// At the last commit.
-  const SpoolWriter::State& get_writer_state() const { return header_.writer_state; }
   bool has_changes(const SpoolWriter::State& writer_state) const;
   /// The spool must be synchronized. Throws Error, or NoSpaceError.
   void commit(const SpoolWriter::State& writer_state);
-
-  /// The directory whose files are present.
-  const std::string& get_input_directory() const { return header_.input_directory; }
-  void set_input_directory(std::string directory);
-  /// Set until the files that version 0.1.0 has sent are recorded.
-  const std::optional<FileCursor>& get_released_cursor() const { return header_.released_cursor; }
-  void set_released_cursor(std::optional<FileCursor> cursor);
 
   const Records& get_records() const { return records_; }
   const FileRecord& get_record(uint64_t id) const { return records_.at(id); }
   /// Returns its id.
   uint64_t add_record(FileRecord record);
-  void update_record(uint64_t id, const std::function<void(FileRecord& record)>& update);
+  /// The caller must change the record before the next commit, and its `seen` only with set_seen.
+  FileRecord& edit_record(uint64_t id);
+  void set_seen(uint64_t id, const Fingerprint& seen);
   void remove_record(uint64_t id);
   /// The records whose `seen` starts with the same packet.
   std::vector<const FileRecord*> find_records(uint64_t key) const;
 
- private:
-  struct Header {
-    SpoolWriter::State writer_state;
-    std::string input_directory;
-    std::optional<FileCursor> released_cursor;
-  };
+  Header header;
 
-  void load();
+ private:
   void apply_commit(ByteView payload);
-  void insert_record(uint64_t id, FileRecord record);
-  FileRecord extract_record(uint64_t id);
-  Bytes encode_commit(const std::set<uint64_t>& ids) const;
+  /// Replaces the record `id`, or removes it, and updates the indexes.
+  void set_record(uint64_t id, std::optional<FileRecord> record);
+  Bytes encode_header(const SpoolWriter::State& writer_state) const;
+  Bytes encode_commit(const auto& ids) const;
   void compact();
 
   std::filesystem::path path_;
   FileDescriptor file_;
   uint64_t file_bytes_ = 0;
   uint64_t compacted_bytes_ = 0;
-  Header header_;
-  bool is_header_changed_ = false;
+  Bytes committed_header_;
   Records records_;
   uint64_t next_id_ = 1;
   std::set<std::pair<uint64_t, uint64_t>> ids_by_key_;

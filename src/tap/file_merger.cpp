@@ -18,23 +18,17 @@ int64_t add_max_difference(int64_t time_ns) {
 }  // namespace
 
 void FileMerger::set_files(const std::vector<uint64_t>& file_ids) {
-  // A file that is not pending now may grow, and is then not measured again.
-  std::erase_if(progress_by_id_, [this](const auto& entry) { return !index_.is_present(entry.first); });
   next_times_.clear();
   for (const uint64_t file_id : file_ids) {
-    if (const File* const file = index_.find_file(file_id); file != nullptr && file->first_time_ns) {
-      next_times_.emplace(get_progress(*file).next_time_ns, file_id);
+    if (const File* const file = index_.find_file(file_id); file != nullptr && file->times) {
+      next_times_.emplace(file->times->next_ns, file_id);
     }
   }
 }
 
-FileMerger::Progress& FileMerger::get_progress(const File& file) {
-  return progress_by_id_.try_emplace(file.record_id, Progress{file.first_time_ns.value_or(0)}).first->second;
-}
-
 FileMerger::Turn FileMerger::plan_turn(File& file, ByteView block) {
   const uint64_t file_id = index_.get_record(file).file_id;
-  if (!file.first_time_ns || next_times_.erase({get_progress(file).next_time_ns, file_id}) == 0) {
+  if (!file.times || next_times_.erase({file.times->next_ns, file_id}) == 0) {
     return {block.size()};
   }
   // Most blocks overlap no file, so each is scanned only if another file is pending.
@@ -42,7 +36,7 @@ FileMerger::Turn FileMerger::plan_turn(File& file, ByteView block) {
   CaptureScanner::TimeSplit split = next_times_.empty() ? CaptureScanner::TimeSplit{block.size(), scanner.get_time_ns()}
                                                         : scanner.split_after_time(block, INT64_MAX);
   Turn turn{block.size()};
-  auto entry = next_times_.lower_bound({std::max(get_progress(file).next_time_ns, *file.first_time_ns), 0});
+  auto entry = next_times_.lower_bound({std::max(file.times->next_ns, file.times->first_ns), 0});
   for (size_t count = 0; count < kMaxMergedFileCount && entry != next_times_.begin(); ++count) {
     --entry;
   }
@@ -51,9 +45,8 @@ FileMerger::Turn FileMerger::plan_turn(File& file, ByteView block) {
     return id == file_id || paused == nullptr || !paused->is_pending;
   });
   while (entry != next_times_.end() && add_max_difference(entry->first) < split.time_ns) {
-    const File* const other = index_.find_file(entry->second);
-    if (other == nullptr || !other->is_pending || !other->first_time_ns ||
-        get_progress(*other).next_time_ns != entry->first) {
+    File* const other = index_.find_file(entry->second);
+    if (other == nullptr || !other->is_pending || !other->times || other->times->next_ns != entry->first) {
       entry = next_times_.erase(entry);
     } else if ((paused_file_ids_.size() < kMaxMergedFileCount || paused_file_ids_.contains(entry->second)) &&
                have_overlap(file, *other)) {
@@ -61,38 +54,36 @@ FileMerger::Turn FileMerger::plan_turn(File& file, ByteView block) {
       split = scanner.split_after_time(block, add_max_difference(entry->first));
       turn = {split.byte_count, entry->second};
       break;
-    } else if (!ends_after(file, add_max_difference(*file.first_time_ns))) {
+    } else if (!ends_after(file, add_max_difference(file.times->first_ns))) {
       break;
     } else {
       ++entry;
     }
   }
-  Progress& progress = get_progress(file);
-  progress.next_time_ns = split.time_ns;
-  next_times_.emplace(progress.next_time_ns, file_id);
+  file.times->next_ns = split.time_ns;
+  next_times_.emplace(split.time_ns, file_id);
   return turn;
 }
 
-bool FileMerger::have_overlap(const File& file, const File& other) {
-  const int64_t min_end_time_ns = add_max_difference(std::max(*file.first_time_ns, *other.first_time_ns));
+bool FileMerger::have_overlap(File& file, File& other) {
+  const int64_t min_end_time_ns = add_max_difference(std::max(file.times->first_ns, other.times->first_ns));
   // A copy has the same packets, which only one of the two files sends.
   return index_.get_record(file).seen.get_key() != index_.get_record(other).seen.get_key() &&
          ends_after(file, min_end_time_ns) && ends_after(other, min_end_time_ns);
 }
 
-bool FileMerger::ends_after(const File& file, int64_t time_ns) {
-  Progress& progress = get_progress(file);
-  if (progress.last_time_ns <= time_ns &&
-      std::exchange(progress.measured_bytes, file.status.size) != file.status.size) {
+bool FileMerger::ends_after(File& file, int64_t time_ns) {
+  DirectoryIndex::PacketTimes& times = *file.times;
+  if (times.last_ns <= time_ns && std::exchange(times.measured_bytes, file.status.size) != file.status.size) {
     try {
       if (const std::unique_ptr<CaptureFile> reader = index_.open_reader(file, read_bytes_)) {
         reader->skip_records(UINT64_MAX, file.status.size);
-        progress.last_time_ns = reader->get_scanner().get_time_ns();
+        times.last_ns = reader->get_scanner().get_time_ns();
       }
     } catch (const FileReadError&) {  // The file's own turn reports it.
     }
   }
-  return progress.last_time_ns > time_ns;
+  return times.last_ns > time_ns;
 }
 
 }  // namespace eagerpipe

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <set>
-#include <unordered_map>
 
 #include "tap/directory_index.h"
 
@@ -28,24 +27,13 @@ class FileMerger {
   Turn plan_turn(DirectoryIndex::File& file, ByteView block);
 
  private:
-  struct Progress {
-    /// The file has no unsent packet before this time.
-    int64_t next_time_ns = 0;
-    /// The time of its last packet when it had `measured_bytes`.
-    int64_t last_time_ns = INT64_MIN;
-    uint64_t measured_bytes = 0;
-  };
-
-  Progress& get_progress(const DirectoryIndex::File& file);
-  bool have_overlap(const DirectoryIndex::File& file, const DirectoryIndex::File& other);
+  bool have_overlap(DirectoryIndex::File& file, DirectoryIndex::File& other);
   /// Whether the file's last packet is later than `time_ns`. It may read the whole file.
-  bool ends_after(const DirectoryIndex::File& file, int64_t time_ns);
+  bool ends_after(DirectoryIndex::File& file, int64_t time_ns);
 
   DirectoryIndex& index_;
   size_t read_bytes_;
-  /// By the id of a pending file's record.
-  std::unordered_map<uint64_t, Progress> progress_by_id_;
-  /// Progress::next_time_ns and the id of each pending file with a packet.
+  /// PacketTimes::next_ns and the id of each pending file with a packet.
   std::set<std::pair<int64_t, uint64_t>> next_times_;
   /// The pending files that have given their turn to another.
   std::set<uint64_t> paused_file_ids_;

@@ -7,13 +7,8 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
-#include "base/error.h"
-#include "capture/capture_scanner.h"
-#include "capture/chunk_cutter.h"
-#include "capture/input_reader.h"
 #include "capture/parallel_read.h"
 #include "client/stream_checksum.h"
-#include "tap/content_reader.h"
 
 namespace eagerpipe {
 namespace {
@@ -21,20 +16,6 @@ namespace {
 constexpr size_t kReadBytes = 64U << 10;
 
 }  // namespace
-
-struct FileSource::OpenFile {
-  OpenFile(const std::string& path, const FileDescriptor& descriptor, uint32_t chunk_bytes)
-      : content(path, descriptor),
-        reader(
-            path, [this](MutableByteView destination) { return content.read_bytes(destination, false); }, false),
-        cutter(chunk_bytes) {}
-
-  ContentReader content;
-  InputReader reader;
-  ChunkCutter cutter;
-  CaptureScanner scanner;
-  InputPosition position;
-};
 
 FileSource::FileSource(std::string path, uint32_t chunk_bytes, bool is_memory_scarce, bool reads_in_parallel)
     : path_(std::move(path)),
@@ -46,8 +27,6 @@ FileSource::FileSource(std::string path, uint32_t chunk_bytes, bool is_memory_sc
     descriptor_ = FileDescriptor();
   }
 }
-
-FileSource::~FileSource() = default;
 
 void FileSource::open_descriptor() {
   FileDescriptor descriptor(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
@@ -68,7 +47,9 @@ std::optional<InputChunk> FileSource::read_chunk() {
     open_descriptor();
   }
   if (file_ == nullptr) {
-    file_ = std::make_unique<OpenFile>(path_, descriptor_, chunk_bytes_);
+    const auto read_raw = [this](MutableByteView destination) { return file_->content.read_bytes(destination, false); };
+    file_ =
+        std::make_unique<OpenFile>(OpenFile{ChunkCutter(chunk_bytes_), {path_, descriptor_}, {path_, read_raw, false}});
   }
   std::optional<ChunkCutter::Chunk> cut;
   while (!(cut = file_->cutter.take_chunk())) {

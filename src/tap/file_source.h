@@ -3,8 +3,10 @@
 #include <memory>
 #include <string>
 
-#include "base/file_descriptor.h"
+#include "capture/chunk_cutter.h"
+#include "capture/input_reader.h"
 #include "tap/chunk_source.h"
+#include "tap/content_reader.h"
 
 namespace eagerpipe {
 
@@ -15,7 +17,6 @@ class FileSource final : public ChunkSource {
   /// `is_memory_scarce` is for many inputs: it frees the read buffer after each chunk, and keeps the file open only
   /// between its first and its last chunk. Throws Error if it cannot be opened.
   FileSource(std::string path, uint32_t chunk_bytes, bool is_memory_scarce, bool reads_in_parallel);
-  ~FileSource() override;
 
   std::optional<InputChunk> read_chunk() override;
   void rewind() override;
@@ -24,7 +25,13 @@ class FileSource final : public ChunkSource {
   const std::string& get_damage() const { return damage_; }
 
  private:
-  struct OpenFile;
+  struct OpenFile {
+    ChunkCutter cutter;
+    ContentReader content;
+    InputReader reader;
+    CaptureScanner scanner{};
+    InputPosition position{};
+  };
 
   void open_descriptor();
 

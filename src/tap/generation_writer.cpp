@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "tap/reporter.h"
-
 namespace eagerpipe {
 namespace {
 
@@ -48,15 +46,15 @@ void GenerationWriter::resume_after(const PrefixVerifier& verifier, uint64_t dro
   source_.rewind();
 }
 
-GenerationWriter::Result GenerationWriter::queue_chunk(size_t& read_bytes) {
+SendStep GenerationWriter::queue_chunk(size_t& read_bytes) {
   std::optional<InputChunk> chunk = filter_.read_chunk();
   if (filter_.depends_on_pending_abort()) {
-    return Result::kAwaitsAborts;
+    return SendStep::kAwaitsAborts;
   }
   if (!chunk) {
-    return filter_.is_reading_ahead()                    ? Result::kContinues
-           : filter_.is_exhausted() && queue_.is_empty() ? Result::kEnded
-                                                         : Result::kWaits;
+    return filter_.is_reading_ahead()                    ? SendStep::kContinues
+           : filter_.is_exhausted() && queue_.is_empty() ? SendStep::kEnded
+                                                         : SendStep::kWaits;
   }
   read_bytes += chunk->bytes.size();
   inspect_chunk(*chunk);
@@ -68,14 +66,14 @@ GenerationWriter::Result GenerationWriter::queue_chunk(size_t& read_bytes) {
   if (!has_rest || (needs_next_generation_ && !has_content)) {
     scheduler_.counters.activity_count += read_bytes;
     source_.release(chunk->end);
-    return chunk->is_last ? Result::kEnded : Result::kContinues;
+    return chunk->is_last ? SendStep::kEnded : SendStep::kContinues;
   }
   if (std::exchange(needs_next_generation_, false)) {
     source_.rewind();
-    return Result::kNeedsNextGeneration;
+    return SendStep::kNeedsNextGeneration;
   }
   push_chunk(std::move(*chunk), std::move(prefixes));
-  return Result::kContinues;
+  return SendStep::kContinues;
 }
 
 bool GenerationWriter::skip_accepted_bytes(InputChunk& chunk) {

@@ -9,17 +9,6 @@ namespace eagerpipe {
 /// accepted. Each chunk tells ingress which part of the input it is.
 class GenerationWriter {
  public:
-  enum class Result : uint8_t {
-    kContinues,
-    /// The source has no chunk now.
-    kWaits,
-    /// The opened generation cannot take the source's next chunk.
-    kNeedsNextGeneration,
-    kAwaitsAborts,
-    /// The source has ended, and nothing is unaccepted.
-    kEnded,
-  };
-
   GenerationWriter(ReadScheduler& scheduler, ChunkSource& source, const SenderOptions& options,
                    LaneSender::Handlers lane_handlers)
       : scheduler_(scheduler), source_(source), options_(options), lane_handlers_(std::move(lane_handlers)) {}
@@ -36,7 +25,7 @@ class GenerationWriter {
     return (needs_next_generation_ || !queue_.get_position().is_closed) && queue_.needs_chunk();
   }
   /// Reads and queues the source's next chunk, whose size it adds to `read_bytes`. Throws Error.
-  Result queue_chunk(size_t& read_bytes);
+  SendStep queue_chunk(size_t& read_bytes);
   /// These three are as in TapStreamHandler. `history` is that of the stream's ingress partition.
   std::optional<TapChunk> start_chunk(uint64_t sequence);
   void read_chunk(MutableByteView destination);

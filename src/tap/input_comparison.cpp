@@ -1,14 +1,8 @@
 #include "tap/input_comparison.h"
 
-#include "tap/reporter.h"
-
 namespace eagerpipe {
-namespace {
 
-using Result = InputComparison::Result;
 using Verdict = PrefixVerifier::Verdict;
-
-}  // namespace
 
 PrefixVerifier create_verifier(const SenderOptions& options, const StreamOpened& opened) {
   return {opened.generations, [&options](uint32_t generation) { return options.hint_store.load_hints(generation); },
@@ -24,50 +18,51 @@ InputComparison::InputComparison(const SenderOptions& options, ChunkSource& sour
       recorded_generations_(std::move(recorded_generations)),
       is_renaming_(is_renaming) {}
 
-Result InputComparison::add_fragment(const InputChunk& fragment) {
+SendStep InputComparison::add_fragment(const InputChunk& fragment) {
   has_ledger_history_ |= !verifier_.has_fragment() && fragment.start.offset > 0;
   verified_position_ = fragment.end;
   data_end_ = fragment.is_gap && fragment.start.offset == fragment.end.offset ? fragment.start : fragment.end;
   const Verdict verdict = verifier_.add_fragment(fragment);
-  const bool is_listing_compared = options_.is_directory && source_.is_rest_new();
+  const bool is_listing_compared = options_.is_directory && source_.get_state().is_rest_new;
   return apply_verdict(verdict == Verdict::kUndecided && is_listing_compared ? verifier_.finish() : verdict);
 }
 
-Result InputComparison::handle_idle_source(bool is_full) {
-  const bool is_rest_new = verifier_.has_fragment() && source_.is_rest_new();
+SendStep InputComparison::handle_idle_source(bool is_full) {
+  const SourceState state = source_.get_state();
+  const bool is_rest_new = verifier_.has_fragment() && state.is_rest_new;
   const bool may_leave =
       is_renaming_ && !options_.is_directory && verified_position_.packet_count > 0 && !verifier_.has_equal_packet();
-  if (source_.is_exhausted() || !verifier_.needs_input() || (is_rest_new && options_.is_directory)) {
+  if (state.is_exhausted || !verifier_.needs_input() || (is_rest_new && options_.is_directory)) {
     return apply_verdict(verifier_.finish());
   }
   if (may_leave || (is_rest_new && verifier_.needs_head())) {
     return apply_verdict(Verdict::kSendRest);
   }
   if (!is_full || verified_position_.offset < kStreamHeadBytes) {  // Less fills only a full file system.
-    return Result::kUndecided;
+    return SendStep::kWaits;
   }
   if (options_.is_directory || !verifier_.has_equal_packet()) {
     return apply_verdict(Verdict::kSendRest);
   }
   if (verifier_.has_pending_abort()) {
-    return Result::kAwaitsAborts;
+    return SendStep::kAwaitsAborts;
   }
   // The input probably repeats a generation, and only its later bytes can show that.
   source_.release(discarded_position_ = verified_position_);
-  return Result::kUndecided;
+  return SendStep::kWaits;
 }
 
-Result InputComparison::apply_verdict(Verdict verdict) {
+SendStep InputComparison::apply_verdict(Verdict verdict) {
   // A directory's files are compared one by one while they are sent.
   if (verdict == Verdict::kShorter && options_.is_directory && (has_ledger_history_ || !has_unrecorded_files())) {
     verdict = Verdict::kSendRest;
   }
   if (verifier_.depends_on_pending_abort(verdict)) {
-    return Result::kAwaitsAborts;
+    return SendStep::kAwaitsAborts;
   }
   // A verification that starts again needs the input's start, to find a part that the abort has discarded.
   if (verdict == Verdict::kUndecided && verifier_.has_pending_abort()) {
-    return Result::kUndecided;
+    return SendStep::kContinues;
   }
   const PrefixVerifier::Match& match = verifier_.get_match();
   // A short input stays until its verdict, because after a crash its start gives the offsets of later generations.
@@ -75,7 +70,7 @@ Result InputComparison::apply_verdict(Verdict verdict) {
     source_.release(match.position);
   }
   if (verdict == Verdict::kUndecided) {
-    return Result::kUndecided;
+    return SendStep::kContinues;
   }
   report_incomplete_generation();
   if (verdict == Verdict::kSpoolBehindCluster) {
@@ -85,39 +80,38 @@ Result InputComparison::apply_verdict(Verdict verdict) {
       withhold_input();
     }
     source_.release(verified_position_);
-    return Result::kNothingToSend;
+    return SendStep::kEnded;
   }
   if (verdict == Verdict::kSendRest && !is_renaming_) {
     report_uncertainty();
   }
-  return Result::kSendRest;
+  return SendStep::kSendRest;
 }
 
 void InputComparison::report_incomplete_generation() {
   if (const std::optional<uint32_t> generation =
           verifier_.find_incomplete_generation(options_.accepted.match.record_offset)) {
-    options_.report_failure(
-        {ExitCode::kUnavailable,
-         options_.describe(fmt::format("generation {} lacks a part of this input, which was lost and is not "
-                                       "sent again, because the cluster has what follows it; {}",
-                                       *generation, kLostDataAdvice))});
+    options_.report_failure(ExitCode::kUnavailable,
+                            fmt::format("generation {} lacks a part of this input, which was lost and is not "
+                                        "sent again, because the cluster has what follows it; {}",
+                                        *generation, kLostDataAdvice));
   }
 }
 
 void InputComparison::withhold_input() {
-  const std::string cause = options_.describe("the input starts like an earlier generation, but is shorter");
+  const std::string cause = "the input starts like an earlier generation, but is shorter";
   if (!options_.is_live) {
-    options_.report_failure({ExitCode::kBadInput, cause + "; it is not sent; if it differs, use another --stream"});
+    options_.report_failure(ExitCode::kBadInput, cause + "; it is not sent; if it differs, use another --stream");
     return;
   }
   if (const uint64_t count = count_discarded_packets()) {
-    options_.report_failure({ExitCode::kBadInput, fmt::format("{}; its first {} packets exceeded --spool-bytes and are "
-                                                              "not kept; if it differs, use another --stream",
-                                                              cause, count)});
+    options_.report_failure(ExitCode::kBadInput, fmt::format("{}; its first {} packets exceeded --spool-bytes and are "
+                                                             "not kept; if it differs, use another --stream",
+                                                             cause, count));
   }
   if (const std::string path = options_.uncompared_inputs.save_input(source_, verified_position_, true);
       !path.empty()) {
-    Reporter::print_notice(fmt::format("{}; what cannot be compared is kept in {}", cause, path));
+    Reporter::print_notice(options_.describe(cause + "; what cannot be compared is kept in " + path));
   }
 }
 
@@ -129,6 +123,7 @@ void InputComparison::skip_spool_behind_cluster() {
                                       path)));
   }
   source_.release(data_end_);
+  discarded_position_ = {};
 }
 
 uint64_t InputComparison::count_discarded_packets() const {
@@ -146,24 +141,21 @@ bool InputComparison::has_unrecorded_files() const {
 
 void InputComparison::report_uncertainty() {
   if (const uint64_t count = count_discarded_packets()) {
-    dropped_count_ = count;
-    options_.report_failure(
-        {ExitCode::kBadInput,
-         options_.describe(fmt::format("the input starts like an earlier generation and then differs, but its "
-                                       "start exceeded --spool-bytes; {} packets are dropped; send it as a "
-                                       "file or with another --stream",
-                                       dropped_count_))});
+    options_.report_failure(ExitCode::kBadInput,
+                            fmt::format("the input starts like an earlier generation and then differs, but its "
+                                        "start exceeded --spool-bytes; {} packets are dropped; send it as a "
+                                        "file or with another --stream",
+                                        count));
   }
   if (options_.is_directory && options_.may_lack_ledger && has_unrecorded_files()) {
     Reporter::print_notice(
         options_.describe("--spool-directory has no ledger of some generations, and ingress has no record of all their "
                           "files; any such file that is still present is repeated"));
-  } else if (verifier_.is_position_unknown() && source_.is_released_position_guessed()) {
-    options_.report_failure(
-        {ExitCode::kFailure,
-         options_.describe(fmt::format("the spool has lost its file `progress`, and no generation ends in it; "
-                                       "up to {} earlier packets may be neither sent nor counted",
-                                       source_.get_released_position().packet_count))});
+  } else if (verifier_.is_position_unknown() && source_.get_state().is_released_position_guessed) {
+    options_.report_failure(ExitCode::kFailure,
+                            fmt::format("the spool has lost its file `progress`, and no generation ends in it; "
+                                        "up to {} earlier packets may be neither sent nor counted",
+                                        source_.get_state().released.packet_count));
   } else if (verifier_.is_position_unknown()) {
     Reporter::print_notice(
         options_.describe("no generation of this name ends in the spool, so the spool is sent from its last "

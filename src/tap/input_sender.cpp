@@ -4,8 +4,6 @@
 #include <utility>
 
 #include "tap/content_reader.h"
-#include "tap/loss_check.h"
-#include "tap/reporter.h"
 
 namespace eagerpipe {
 namespace {
@@ -59,8 +57,8 @@ void InputSender::request_turn() {
 
 void InputSender::report_status() {
   if (stream_) {
-    const auto [spool_bytes, limit_bytes] = source_.get_spool_usage();
-    stream_->report_status(spool_bytes, limit_bytes);
+    const SourceState state = source_.get_state();
+    stream_->report_status(state.used_bytes, state.limit_bytes);
   }
 }
 
@@ -90,15 +88,17 @@ void InputSender::record_activity() {
 }
 
 size_t InputSender::run_turn() {
+  size_t read_bytes = 0;
   try {
-    return state_ == State::kComparing ? compare_fragment() : state_ == State::kSending ? send_chunk() : 0;
+    if (state_ == State::kComparing || state_ == State::kSending) {
+      apply_step(state_ == State::kComparing ? compare_fragment(read_bytes) : writer_->queue_chunk(read_bytes));
+    }
   } catch (const FileReadError& error) {
     end(SendOutcome::kUnreadable, error);
-    return 0;
   } catch (const Error& error) {
     end(SendOutcome::kFailed, error);
-    return 0;
   }
+  return read_bytes;
 }
 
 void InputSender::on_opened(const StreamOpened& opened) {
@@ -156,8 +156,7 @@ void InputSender::start_comparison() {
   source_.rewind();
   comparison_.emplace(options_, source_, opened_, is_renaming_,
                       listing_ && !listing_->is_incomplete ? listing_->recorded_generations : std::set<uint32_t>());
-  const std::string loss =
-      find_released_loss(options_, source_, opened_, comparison_->get_verifier(), stream_->get_history());
+  const std::string loss = comparison_->find_released_loss(stream_->get_history());
   if (!loss.empty() && !std::exchange(has_reported_loss_, true)) {
     options_.report_loss(options_.describe(loss));
   } else if (loss.empty() && !opened_.generations.empty() && opened_.generations.back().has_lost_data) {
@@ -173,34 +172,23 @@ void InputSender::start_comparison() {
   request_turn();
 }
 
-size_t InputSender::compare_fragment() {
-  using Result = InputComparison::Result;
+SendStep InputSender::compare_fragment(size_t& read_bytes) {
   if (is_renaming_) {
     stream_.reset();
   }
   const PrefixVerifier& verifier = comparison_->get_verifier();
-  const bool is_full = verifier.has_fragment() && source_.is_full();
+  const bool is_full = verifier.has_fragment() && source_.get_state().is_full;
   const std::optional<InputChunk> fragment = source_.read_fragment();
-  if (fragment) {
-    scheduler_.counters.activity_count += fragment->bytes.size();
-    if (!verifier.has_fragment()) {
-      writer_->hint = verifier.find_hint(fragment->start);
-    }
-    writer_->inspect_chunk(*fragment);
+  if (!fragment) {
+    return comparison_->handle_idle_source(is_full);
   }
-  const Result result = fragment ? comparison_->add_fragment(*fragment) : comparison_->handle_idle_source(is_full);
-  if (result == Result::kAwaitsAborts) {
-    wait_for_aborts();
-  } else if (result == Result::kNothingToSend || (result == Result::kSendRest && is_renaming_)) {
-    end(result == Result::kSendRest ? SendOutcome::kNameInUse : SendOutcome::kSent);
-  } else if (result == Result::kSendRest) {
-    writer_->resume_after(verifier, comparison_->get_dropped_count());
-    state_ = State::kSending;
+  read_bytes = fragment->bytes.size();
+  scheduler_.counters.activity_count += read_bytes;
+  if (!verifier.has_fragment()) {
+    writer_->hint = verifier.find_hint(fragment->start);
   }
-  if (fragment || result == Result::kSendRest) {
-    request_turn();
-  }
-  return fragment ? fragment->bytes.size() : 0;
+  writer_->inspect_chunk(*fragment);
+  return comparison_->add_fragment(*fragment);
 }
 
 void InputSender::wait_for_aborts() {
@@ -212,36 +200,24 @@ void InputSender::wait_for_aborts() {
   open_stream();
 }
 
-size_t InputSender::send_chunk() {
-  size_t read_bytes = 0;
-  switch (writer_->queue_chunk(read_bytes)) {
-    case GenerationWriter::Result::kContinues:
-      stream_->wake();
-      request_turn();
-      break;
-    case GenerationWriter::Result::kWaits:
-      break;
-    case GenerationWriter::Result::kNeedsNextGeneration:
-      state_ = State::kOpening;
-      is_opening_next_generation_ = true;
-      stream_->open_next_generation();
-      break;
-    case GenerationWriter::Result::kAwaitsAborts:
-      wait_for_aborts();
-      break;
-    case GenerationWriter::Result::kEnded:
-      end();
-      break;
+void InputSender::apply_step(SendStep step) {
+  if (step == SendStep::kEnded || (step == SendStep::kSendRest && is_renaming_)) {
+    end(step == SendStep::kEnded ? SendOutcome::kSent : SendOutcome::kNameInUse);
+  } else if (step == SendStep::kSendRest) {
+    writer_->resume_after(comparison_->get_verifier(), comparison_->count_discarded_packets());
+    state_ = State::kSending;
+  } else if (step == SendStep::kNeedsNextGeneration) {
+    state_ = State::kOpening;
+    is_opening_next_generation_ = true;
+    stream_->open_next_generation();
+  } else if (step == SendStep::kAwaitsAborts) {
+    wait_for_aborts();
+  } else if (step == SendStep::kContinues && state_ == State::kSending) {
+    stream_->wake();
   }
-  return read_bytes;
-}
-
-AcceptedInput InputSender::take_accepted_input() {
-  options_.accepted.match = std::ranges::max(comparison_->get_verifier().get_match(), options_.accepted.match, {},
-                                             &PrefixVerifier::Match::record_offset);
-  // This name's aborts are not awaited under the next.
-  std::erase_if(options_.accepted.captures, [](const auto& entry) { return entry.second.is_abort_pending; });
-  return std::move(options_.accepted);
+  if (step != SendStep::kWaits) {
+    request_turn();
+  }
 }
 
 std::optional<TapChunk> InputSender::start_chunk(uint64_t sequence) {
@@ -288,7 +264,15 @@ void InputSender::end(SendOutcome outcome, const std::optional<Error>& failure) 
     writer_->get_filter().report_withheld_files();
     writer_.reset();
   }
-  options_.handle_end(outcome, failure);
+  end_ = {outcome, failure};
+  if (outcome == SendOutcome::kNameInUse) {
+    AcceptedInput& accepted = end_->accepted.emplace(std::move(options_.accepted));
+    accepted.match = std::ranges::max(comparison_->get_verifier().get_match(), accepted.match, {},
+                                      &PrefixVerifier::Match::record_offset);
+    // This name's aborts are not awaited under the next.
+    std::erase_if(accepted.captures, [](const auto& entry) { return entry.second.is_abort_pending; });
+  }
+  options_.handle_end();
 }
 
 }  // namespace eagerpipe

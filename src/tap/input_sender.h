@@ -11,6 +11,13 @@ namespace eagerpipe {
 /// and is open, and otherwise to a new one.
 class InputSender final : private TapStreamHandler, private ReadScheduler::Reader {
  public:
+  struct End {
+    SendOutcome outcome = SendOutcome::kSent;
+    std::optional<Error> failure;
+    /// With kNameInUse: the next sender's SenderOptions::accepted.
+    std::optional<AcceptedInput> accepted;
+  };
+
   InputSender(TapClient& client, ReadScheduler& scheduler, ChunkSource& source, SenderOptions options);
   ~InputSender() override { scheduler_.cancel_turn(*this); }
 
@@ -22,8 +29,7 @@ class InputSender final : private TapStreamHandler, private ReadScheduler::Reade
   std::string describe_wait() const;
   /// The cluster has refused or failed the stream for a while, however the others progress.
   bool is_stalled() const;
-  /// After kNameInUse: the next sender's SenderOptions::accepted.
-  AcceptedInput take_accepted_input();
+  const std::optional<End>& get_end() const { return end_; }
 
  private:
   enum class State : uint8_t { kOpening, kListing, kComparing, kAwaitingAborts, kSending, kEnded };
@@ -38,10 +44,10 @@ class InputSender final : private TapStreamHandler, private ReadScheduler::Reade
   void on_busy(const Busy& busy) override;
   void on_refused(const StreamRefused& refusal) override;
 
-  /// These return the number of bytes that they read.
   size_t run_turn() override;
-  size_t compare_fragment();
-  size_t send_chunk();
+  /// As GenerationWriter::queue_chunk.
+  SendStep compare_fragment(size_t& read_bytes);
+  void apply_step(SendStep step);
 
   /// Replaces `stream_`, so no call of its handler may be running.
   void open_stream();
@@ -58,6 +64,7 @@ class InputSender final : private TapStreamHandler, private ReadScheduler::Reade
   ChunkSource& source_;
   SenderOptions options_;
   State state_ = State::kOpening;
+  std::optional<End> end_;
   TimePoint activity_time_;
   std::optional<TimePoint> rename_time_;
   /// The comparison only finds where a sender under another name must start.

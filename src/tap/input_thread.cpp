@@ -12,7 +12,7 @@ constexpr Duration kSynchronizationInterval = 1s;
 constexpr uint64_t kCommitBytes = 16U << 20;
 
 void read_input(const InputThread::Options& options) {
-  SpoolWriter writer(*options.spool, options.ledger ? options.ledger->get_writer_state() : SpoolWriter::State{},
+  SpoolWriter writer(*options.spool, options.ledger ? options.ledger->header.writer_state : SpoolWriter::State{},
                      options.flush_interval);
   if (options.ledger) {
     // The cluster must never have packets that the ledger forgets, so fragments are published only after the commit.
@@ -26,7 +26,7 @@ void read_input(const InputThread::Options& options) {
         kCommitBytes);
   }
   try {
-    options.input.read({writer, options.ledger.get(), *options.is_stopping, *options.reporter, options.siblings.get()});
+    options.input.read({writer, options.ledger.get(), *options.is_stopping, *options.reporter, options.siblings});
   } catch (const Error& error) {
     if (error.get_exit_code() != ExitCode::kBadInput) {
       throw;
@@ -35,7 +35,7 @@ void read_input(const InputThread::Options& options) {
   }
   writer.finish(options.input.kind == LiveInput::Kind::kStream);
   if (const uint64_t count = writer.get_dropped_packet_count(); count > 0) {
-    Reporter::print_notice(fmt::format("stream {:?}: {} packets were dropped", options.stream_name, count));
+    Reporter::print_notice(fmt::format("stream {:?}: {} packets were dropped", options.siblings.first_name, count));
   }
 }
 
@@ -50,7 +50,7 @@ void synchronize_periodically(const std::stop_token& stop_token, Spool& spool) {
     try {
       if (!is_stopped) {
         spool.synchronize_backlog();
-      } else if (!spool.is_drained()) {
+      } else if (!spool.get_state().is_drained) {
         spool.synchronize();
       }
     } catch (const Error& error) {
@@ -69,7 +69,7 @@ InputThread::InputThread(Options options) : spool_(options.spool) {
     synchronizer_ =
         std::jthread([spool = spool_](const std::stop_token& token) { synchronize_periodically(token, *spool); });
   }
-  std::thread([options = std::move(options), is_running = is_running_] {
+  std::thread([options = std::move(options)] {
     try {
       read_input(options);
     } catch (const SpoolClosedError&) {
@@ -77,7 +77,6 @@ InputThread::InputThread(Options options) : spool_(options.spool) {
     } catch (const std::exception& error) {  // What is published is still sent, and the generation stays open.
       options.reporter->report_failure({ExitCode::kFailure, error.what()});
     }
-    *is_running = false;
     options.spool->finish_writing();
   }).detach();
 }
@@ -85,7 +84,7 @@ InputThread::InputThread(Options options) : spool_(options.spool) {
 InputThread::~InputThread() {
   spool_->close();
   synchronizer_ = {};
-  if (spool_->is_drained()) {
+  if (spool_->get_state().is_drained) {
     spool_->remove_files();
   }
 }

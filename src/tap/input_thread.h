@@ -12,12 +12,11 @@ namespace eagerpipe {
 class InputThread {
  public:
   struct Options {
-    std::string stream_name;
     LiveInput input;
     std::shared_ptr<Spool> spool;
     /// Set for a directory.
     std::shared_ptr<FileLedger> ledger;
-    std::shared_ptr<SiblingStreams> siblings;
+    Siblings siblings;
     std::shared_ptr<Reporter> reporter;
     Duration flush_interval{};
     /// It must never be destroyed.
@@ -32,11 +31,9 @@ class InputThread {
   ~InputThread();
 
   Spool& get_spool() const { return *spool_; }
-  bool is_running() const { return *is_running_; }
 
  private:
   std::shared_ptr<Spool> spool_;
-  std::shared_ptr<std::atomic<bool>> is_running_ = std::make_shared<std::atomic<bool>>(true);
   std::jthread synchronizer_;
 };
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "eagerpipe/stream.h"
 #include "tap/reporter.h"
 #include "tap/spool_writer.h"
 
@@ -18,8 +19,25 @@ inline constexpr Duration kMaxPacketTimeDifference = 20s;
 /// More than the kernel buffers of a pipe, or of both ends of a connection, hold.
 inline constexpr uint64_t kMaxKernelBufferBytes = 16U << 20;
 
+/// An input with several sources sends all but the first in the sibling streams `NAME#2`, `NAME#3` and so on. These are
+/// the limit of its streams, and the longest first name with which all their names are valid.
+inline constexpr size_t kMaxInputStreamCount = 256;
+inline constexpr size_t kMaxFirstNameBytes = kMaxNameBytes - std::string_view("#256").size();
+
+inline std::string get_sibling_name(const std::string& stream_name, size_t number) {
+  return stream_name + '#' + std::to_string(number);
+}
+
 class FileLedger;
-class SiblingStreams;
+struct LiveInput;
+
+struct Siblings {
+  std::string first_name;
+  /// The highest number with a spool of an earlier tap, or 1.
+  size_t last_spooled_number = 1;
+  /// Starts a stream. Any thread may call it.
+  std::function<void(std::string name, LiveInput input)> add_stream;
+};
 
 struct LiveContext {
   SpoolWriter& writer;
@@ -29,8 +47,7 @@ struct LiveContext {
   const std::atomic<bool>& is_stopping;
   /// Damaged input is reported here, and does not end the stream.
   Reporter& reporter;
-  /// Null unless the input is of Kind::kStream.
-  SiblingStreams* siblings = nullptr;
+  Siblings siblings{};
 };
 
 struct LiveInput {

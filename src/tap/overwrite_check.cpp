@@ -24,14 +24,6 @@ bool has_writer(const FileDescriptor& file) {
   return false;
 }
 
-/// Passes records until `is_done` or the end of the file's first `size` bytes. Returns `is_done`.
-bool pass_records_until(CaptureFile& reader, uint64_t size, const std::function<bool()>& is_done) {
-  for (ByteView record; !is_done() && !(record = reader.peek_block(size)).empty();) {
-    reader.pass_bytes(record.size());
-  }
-  return is_done();
-}
-
 /// Returns whether the file has the records of `tail` from the first packet on, and then stops `reader` after them.
 bool pass_equal_records(CaptureFile& reader, const FileTail& tail, uint64_t size) {
   Fingerprint with_old_header{.checksum = tail.header_checksum};
@@ -56,7 +48,7 @@ OverwriteCheck check_overwrite(const CaptureFile& file, const FileTail& tail) {
   // A writer passes the old end last, so that is checked before the start is read.
   const bool has_last_packet = file.has_range(tail.packet_header) && file.has_range(tail.packet_data);
   const bool has_file_end = status->size == tail.file_bytes && file.has_range(tail.last_byte);
-  pass_records_until(reader, status->size, [&] { return content.packet_count >= 2; });
+  reader.pass_blocks_until(status->size, [&] { return content.packet_count >= 2; });
   const uint64_t key = content.get_key();
   const bool has_second_time = tail.has_distinct_times && scanner.get_second_time_ns() == tail.first_times_ns[1];
   // Within the first packet, a writer leaves the old second one, or damage.
@@ -69,7 +61,7 @@ OverwriteCheck check_overwrite(const CaptureFile& file, const FileTail& tail) {
                                   status->modification_time_ns != tail.modification_time_ns &&
                                   (has_file_end || !has_last_packet);
     if ((!may_have_changed && !tail.is_being_overwritten) ||
-        pass_records_until(reader, status->size, [&] { return content.checksum == tail.checksum; })) {
+        reader.pass_blocks_until(status->size, [&] { return content.checksum == tail.checksum; })) {
       return check;
     }
     // The tap may have first read the file during an overwrite. Its writer then moves the step between the captures.

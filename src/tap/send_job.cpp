@@ -33,13 +33,22 @@ SendJob::SendJob(std::filesystem::path client_path, ClientConfig config, SendSet
                      if (session_ != nullptr) {
                        session_->connection.get_loop().post([this, &stream] { advance_stream(stream); });
                      }
+                   },
+               .add_input =
+                   [queue = input_queue_](SendInput input) {
+                     const std::scoped_lock lock(queue->mutex);
+                     queue->inputs.push_back(std::move(input));
                    }},
       has_live_input_(
           std::ranges::any_of(inputs, [](const SendInput& input) { return input.live_input.has_value(); })) {
-  add_streams(std::move(inputs));
+  input_queue_->inputs = std::move(inputs);
+  add_streams();
 }
 
-void SendJob::add_streams(std::vector<SendInput> inputs) {
+void SendJob::add_streams() {
+  std::unique_lock lock(input_queue_->mutex);
+  std::vector<SendInput> inputs = std::exchange(input_queue_->inputs, {});
+  lock.unlock();
   for (SendInput& input : inputs) {
     try {
       streams_.push_back(std::make_unique<SendStream>(context_, std::move(input)));
@@ -86,10 +95,10 @@ std::optional<Error> SendJob::run() {
 bool SendJob::wait_for_credential() {
   for (bool is_last_attempt = false; !is_last_attempt;) {
     std::this_thread::sleep_for(kProgressInterval);
-    for (size_t index = 0; index < streams_.size(); ++index) {
-      add_streams(streams_[index]->take_sibling_inputs());
+    add_streams();
+    for (const std::unique_ptr<SendStream>& stream : streams_) {
       try {
-        streams_[index]->start_input();
+        stream->start_input();
       } catch (const Error&) {  // The next session tries again, and reports it.
       }
     }
@@ -155,7 +164,7 @@ void SendJob::advance_stream(SendStream& stream) {
   } catch (const std::exception&) {
     session_->connection.fail(std::current_exception());
   }
-  add_streams(stream.take_sibling_inputs());
+  add_streams();
   if (stream.has_ended() && ++ended_stream_count_ == streams_.size()) {
     session_->connection.stop();
   }

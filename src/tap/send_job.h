@@ -23,8 +23,14 @@ class SendJob {
   std::optional<Error> run();
 
  private:
-  /// Reports those that cannot be used.
-  void add_streams(std::vector<SendInput> inputs);
+  /// The inputs that have no stream yet. Input threads add to them.
+  struct InputQueue {
+    std::mutex mutex;
+    std::vector<SendInput> inputs;
+  };
+
+  /// Takes the queued inputs, and reports those that cannot be used.
+  void add_streams();
   void run_session();
   /// Keeps the live inputs spooling until the client file has another credential. Returns false if they end first.
   bool wait_for_credential();
@@ -40,6 +46,7 @@ class SendJob {
   ClientConfig config_;
   SendSettings settings_;
   SpoolLocation location_;
+  std::shared_ptr<InputQueue> input_queue_ = std::make_shared<InputQueue>();
   SendStream::Context context_;
   bool has_live_input_;
   /// 0 until a cluster has answered.

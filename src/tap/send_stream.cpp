@@ -1,10 +1,8 @@
 #include "tap/send_stream.h"
 
-#include <array>
-#include <climits>
-
 #include <fmt/core.h>
-#include <unistd.h>
+
+#include "client/tap_status.h"
 
 namespace eagerpipe {
 namespace {
@@ -12,17 +10,6 @@ namespace {
 /// Ingress may refuse every attempt at once, as for a lost partition.
 constexpr Duration kInterruptionRetryDelay = 200ms;
 constexpr Duration kReadRetryDelay = 1s;
-
-Error make_loss_error(const std::string& loss) {
-  return {ExitCode::kUnavailable,
-          fmt::format("{}, which this tap has released and does not send again; {}", loss, kLostDataAdvice)};
-}
-
-std::string get_host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  ::gethostname(name.data(), HOST_NAME_MAX);
-  return name.data();
-}
 
 }  // namespace
 
@@ -41,20 +28,7 @@ SendStream::SendStream(const Context& context, SendInput input)
   if (!input_.live_input) {
     file_ = std::make_unique<FileSource>(input_.path, context.settings.chunk_bytes, context.is_memory_scarce,
                                          context.settings.lane_count > 1);
-  } else if (input_.live_input->kind == LiveInput::Kind::kStream) {
-    siblings_ = std::make_shared<SiblingStreams>(input_.stream_name, [&context](const std::string& name) {
-      return SpoolStore::has_spool(context.location, name);
-    });
   }
-}
-
-std::vector<SendInput> SendStream::take_sibling_inputs() {
-  std::vector<SendInput> inputs;
-  for (auto& [name, input] : siblings_ != nullptr ? siblings_->take_inputs() : SiblingStreams::Inputs()) {
-    inputs.push_back(
-        {.stream_name = name, .live_input = std::move(input), .has_default_name = input_.has_default_name});
-  }
-  return inputs;
 }
 
 void SendStream::start_input() {
@@ -65,15 +39,20 @@ void SendStream::start_input() {
     const std::optional<SpoolStore::LedgerSpool> spool =
         input_.live_input->is_directory() ? store_.open_ledger_spool() : SpoolStore::LedgerSpool{store_.create_spool()};
     if (spool) {
-      thread_ = std::make_unique<InputThread>(InputThread::Options{.stream_name = input_.stream_name,
-                                                                   .input = *input_.live_input,
-                                                                   .spool = spool->spool,
-                                                                   .ledger = spool->ledger,
-                                                                   .siblings = siblings_,
-                                                                   .reporter = context_.reporter,
-                                                                   .flush_interval = context_.settings.flush_interval,
-                                                                   .is_stopping = &context_.is_stopping,
-                                                                   .notify = [this] { context_.schedule(*this); }});
+      const auto add_stream = [add_input = context_.add_input, is_default = input_.has_default_name](std::string name,
+                                                                                                     LiveInput input) {
+        add_input({std::move(name), "", std::move(input), is_default});
+      };
+      const size_t spooled_number = SpoolStore::find_last_spooled_sibling(context_.location, input_.stream_name);
+      thread_ = std::make_unique<InputThread>(
+          InputThread::Options{.input = *input_.live_input,
+                               .spool = spool->spool,
+                               .ledger = spool->ledger,
+                               .siblings = {input_.stream_name, spooled_number, add_stream},
+                               .reporter = context_.reporter,
+                               .flush_interval = context_.settings.flush_interval,
+                               .is_stopping = &context_.is_stopping,
+                               .notify = [this] { context_.schedule(*this); }});
       input_wait_.clear();
     }
   } catch (const NoSpaceError& error) {
@@ -92,8 +71,8 @@ void SendStream::advance(SendSession& session) {
     }
     start_input();
     const TimePoint now = session.connection.get_loop().get_time();
-    if (sender_end_) {
-      const SenderEnd sender_end = *sender_end_;
+    if (sender_ != nullptr && sender_->get_end()) {
+      const InputSender::End sender_end = *sender_->get_end();
       leave_session();
       handle_sender_end(sender_end, map, now);
     }
@@ -111,106 +90,76 @@ void SendStream::advance(SendSession& session) {
   }
 }
 
-void SendStream::leave_session() {
-  sender_.reset();
-  sender_end_.reset();
-}
-
 void SendStream::start_next_sender(SendSession& session) {
-  if (PendingSource* const source = store_.find_pending_source()) {
-    source->is_drained() ? check_pending_source(session, *source) : start_sender(session, source);
-  } else if (!input_.live_input) {
-    start_sender(session, nullptr);
-  } else if (thread_ != nullptr && thread_->get_spool().is_drained()) {
-    has_sent_input_ || thread_->get_spool().get_released_position().packet_count == 0 ? end() : check_ledger(session);
+  if (ChunkSource* const pending = store_.find_pending_source(); pending != nullptr || file_ != nullptr) {
+    ChunkSource& source = pending != nullptr ? *pending : *file_;
+    start_sender(session, source, source.get_state());
+  } else if (const SourceState state = get_spool_state();
+             state.is_drained && (has_sent_input_ || state.released.packet_count == 0)) {
+    end();
   } else if (thread_ != nullptr) {
     // A directory or a sibling may have nothing new, and must then create no generation.
     const bool opens_early =
         input_.live_input->kind == LiveInput::Kind::kStream && !std::exchange(has_opened_for_input_, true);
-    if (opens_early || thread_->get_spool().has_published_fragments()) {
-      start_sender(session, &thread_->get_spool());
+    if (opens_early || state.has_published_fragments || state.is_drained) {
+      has_sent_input_ = true;
+      start_sender(session, thread_->get_spool(), state);
     }
   }
 }
 
-void SendStream::check_ledger(SendSession& session) {
-  has_sent_input_ = true;
-  Spool& spool = thread_->get_spool();
-  sender_ = std::make_unique<InputSender>(session.client, session.scheduler, spool, create_check_options(spool));
-}
-
-void SendStream::check_pending_source(SendSession& session, PendingSource& spool) {
-  SenderOptions options = create_check_options(spool);
-  options.report_loss = [this, position = spool.get_released_position()](const std::string& loss) {
-    Reporter::print_notice(loss + "; it stays lost unless this input repeats the previous tap's");
-    deferred_losses_.push_back({position, make_loss_error(loss)});
-  };
-  options.handle_end = [this](SendOutcome outcome, const std::optional<Error>& failure) {
-    sender_end_ = {outcome, failure, !failure};
-    context_.schedule(*this);
-  };
-  sender_ = std::make_unique<InputSender>(session.client, session.scheduler, spool, std::move(options));
-}
-
-SenderOptions SendStream::create_check_options(const PendingSource& spool) {
-  const std::string alternate_name = input_.has_default_name ? store_.load_alternate_name() : "";
-  sender_name_ = alternate_name.empty() ? input_.stream_name : alternate_name;
-  SenderOptions options = create_options(sender_name_, &spool);
-  options.only_compares = options.is_source_of_name = is_comparing_ = true;
-  return options;
-}
-
-SenderOptions SendStream::create_options(const std::string& name, const PendingSource* spool) {
-  return {.stream = {context_.location.tenant, name},
-          .max_bytes_per_s = context_.settings.max_bytes_per_s,
-          .lane_count = context_.settings.lane_count,
-          .is_live = spool != nullptr,
-          .is_directory = spool != nullptr && spool->has_ledger(),
-          .hint_store = store_.get_hint_store(name),
-          .uncompared_inputs = store_.get_uncompared_inputs(),
-          .report_failure = [this](const Error& error) { context_.reporter->report_failure(error); },
-          .report_loss = [this](const std::string& loss) { context_.reporter->report_failure(make_loss_error(loss)); },
-          .handle_read =
-              [this](const InputChunk& chunk) {
-                store_.get_uncompared_inputs().remove_prefixes(chunk);
-                std::erase_if(deferred_losses_,
-                              [&](const DeferredLoss& loss) { return chunk.has_position(loss.position); });
-              },
-          .handle_end =
-              [this](SendOutcome outcome, const std::optional<Error>& failure) {
-                sender_end_ = {outcome, failure};
-                if (outcome == SendOutcome::kNameInUse) {
-                  other_name_input_ = sender_->take_accepted_input();
-                }
-                context_.schedule(*this);
-              }};
-}
-
-void SendStream::start_sender(SendSession& session, PendingSource* spool) {
-  const bool is_live = spool != nullptr;
-  is_sending_file_ = !is_live;
+void SendStream::start_sender(SendSession& session, ChunkSource& source, const SourceState& state) {
+  is_sending_file_ = &source == file_.get();
+  is_checking_pending_source_ = state.is_drained && (thread_ == nullptr || &source != &thread_->get_spool());
   // After a change of name, either name may have the input.
   const std::string alternate_name = store_.load_alternate_name();
-  const bool uses_alternate_name = is_live && input_.has_default_name;
-  is_comparing_ = !alternate_name.empty() && !other_name_input_ && (!is_live || !spool->has_acceptance());
-  sender_name_ = !alternate_name.empty() && uses_alternate_name != is_comparing_ ? alternate_name : input_.stream_name;
-  SenderOptions options = create_options(sender_name_, spool);
-  options.lane_loops = session.lane_threads.get_loops();
-  options.only_compares = is_comparing_;
-  options.is_source_of_name = !is_comparing_;
-  has_sent_input_ |= thread_ != nullptr && spool == &thread_->get_spool();
-  options.accepted = std::exchange(other_name_input_, std::nullopt).value_or(AcceptedInput{});
-  options.may_change_name = uses_alternate_name && input_.live_input;
-  options.may_lack_ledger = !store_.is_cursor_migrated();
-  ChunkSource& source = is_live ? static_cast<ChunkSource&>(*spool) : *file_;
+  const bool uses_alternate_name = !is_sending_file_ && input_.has_default_name;
+  const bool compares_other_name =
+      !alternate_name.empty() && !other_name_input_ && !state.has_acceptance && !state.is_drained;
+  is_comparing_ = compares_other_name || state.is_drained;
+  sender_name_ =
+      !alternate_name.empty() && uses_alternate_name != compares_other_name ? alternate_name : input_.stream_name;
+  const auto handle_read = [this](const InputChunk& chunk) {
+    store_.get_uncompared_inputs().remove_prefixes(chunk);
+    std::erase_if(deferred_losses_, [&](const DeferredLoss& loss) { return chunk.has_position(loss.position); });
+  };
+  SenderOptions options{.stream = {context_.location.tenant, sender_name_},
+                        .max_bytes_per_s = context_.settings.max_bytes_per_s,
+                        .lane_count = context_.settings.lane_count,
+                        .lane_loops = session.lane_threads.get_loops(),
+                        .is_live = !is_sending_file_,
+                        .is_directory = state.has_ledger,
+                        .may_lack_ledger = !store_.is_cursor_migrated(),
+                        .may_change_name = uses_alternate_name && input_.live_input,
+                        .only_compares = is_comparing_,
+                        .is_source_of_name = !compares_other_name,
+                        .accepted = std::exchange(other_name_input_, std::nullopt).value_or(AcceptedInput{}),
+                        .hint_store = store_.get_hint_store(sender_name_),
+                        .uncompared_inputs = store_.get_uncompared_inputs(),
+                        .reporter = *context_.reporter,
+                        .report_loss = [this, state](const std::string& loss) { report_loss(loss, state.released); },
+                        .handle_read = handle_read,
+                        .handle_end = [this] { context_.schedule(*this); }};
   sender_ = std::make_unique<InputSender>(session.client, session.scheduler, source, std::move(options));
 }
 
-void SendStream::handle_sender_end(const SenderEnd& sender_end, const ClusterMap& map, TimePoint now) {
+void SendStream::report_loss(const std::string& loss, const InputPosition& released) {
+  const Error failure(ExitCode::kUnavailable, fmt::format("{}, which this tap has released and does not send again; {}",
+                                                          loss, kLostDataAdvice));
+  if (is_checking_pending_source_) {
+    Reporter::print_notice(loss + "; it stays lost unless this input repeats the previous tap's");
+    deferred_losses_.push_back({released, failure});
+  } else {
+    context_.reporter->report_failure(failure);
+  }
+}
+
+void SendStream::handle_sender_end(const InputSender::End& sender_end, const ClusterMap& map, TimePoint now) {
   const std::string previous_interruption = std::exchange(interruption_, {});
-  if (sender_end.is_pending_source_checked) {
+  if (is_checking_pending_source_ && !sender_end.failure) {
     store_.remove_pending_source();
   } else if (sender_end.outcome == SendOutcome::kNameInUse) {
+    other_name_input_ = sender_end.accepted;
     if (!is_comparing_) {
       change_name();
     }
@@ -284,11 +233,9 @@ bool SendStream::expects_input() const {
 }
 
 bool SendStream::can_input_continue() const {
-  if (!is_input_running() || !context_.is_stopping) {
-    return is_input_running();
-  }
+  const SourceState state = get_spool_state();
   // A directory's files are not lost. Other input takes its backlog beyond the spool's limit.
-  return input_.live_input->is_directory() ? !is_spool_full() : !thread_->get_spool().is_file_system_full();
+  return state.is_writing && !(context_.is_stopping && (state.has_ledger ? state.is_full : state.is_file_system_full));
 }
 
 std::string SendStream::describe_wait() const {
@@ -298,13 +245,13 @@ std::string SendStream::describe_wait() const {
   if (!store_.is_cluster_identified()) {
     return "the cluster map is not known";
   }
-  const bool is_retrying = sender_ == nullptr && !interruption_.empty() && thread_ != nullptr &&
-                           (thread_->get_spool().has_published_fragments() || thread_->get_spool().is_drained());
+  const SourceState state = get_spool_state();
+  const bool is_retrying = !interruption_.empty() && (state.has_published_fragments || state.is_drained);
   const std::string wait = sender_ != nullptr ? sender_->describe_wait() : is_retrying ? interruption_ : input_wait_;
-  if (wait.empty() && is_spool_full() && !thread_->get_spool().has_published_fragments()) {
+  if (wait.empty() && state.is_full && !state.has_published_fragments) {
     return fmt::format("stream {:?}: the file system of its spool is full", input_.stream_name);
   }
-  return wait.empty() || !is_spool_full() ? wait : wait + "; its spool is full, so its input is not read";
+  return wait.empty() || !state.is_full ? wait : wait + "; its spool is full, so its input is not read";
 }
 
 }  // namespace eagerpipe

@@ -11,7 +11,6 @@
 #include "tap/file_source.h"
 #include "tap/input_sender.h"
 #include "tap/input_thread.h"
-#include "tap/sibling_streams.h"
 #include "tap/spool_store.h"
 
 namespace eagerpipe {
@@ -61,6 +60,8 @@ class SendStream {
     bool is_memory_scarce = false;
     /// Makes the loop call advance. Any thread may call it.
     std::function<void(SendStream& stream)> schedule;
+    /// Adds a stream to the job. Any thread may call it, also after the job's end.
+    std::function<void(SendInput input)> add_input;
   };
 
   /// Throws Error if the stream's spools or its file cannot be used.
@@ -70,16 +71,13 @@ class SendStream {
   void advance(SendSession& session);
   /// Starts to spool its live input, unless it has. Throws Error.
   void start_input();
-  /// Returns each further stream that its input has asked for once.
-  std::vector<SendInput> take_sibling_inputs();
   /// Must be called before a session is destroyed.
-  void leave_session();
+  void leave_session() { sender_.reset(); }
 
   bool has_ended() const { return has_ended_; }
-  bool is_input_running() const { return !has_ended_ && thread_ != nullptr && thread_->is_running(); }
+  bool is_input_running() const { return get_spool_state().is_writing; }
   /// The input is running, or is followed or continuous and waits to start.
   bool expects_input() const;
-  bool is_spool_full() const { return thread_ != nullptr && thread_->get_spool().is_full(); }
   /// The input is running, and after a signal it is not waiting for space that only the cluster can free.
   bool can_input_continue() const;
   /// What the stream waits for; empty if nothing.
@@ -87,13 +85,6 @@ class SendStream {
   bool is_stalled() const { return sender_ != nullptr && sender_->is_stalled(); }
 
  private:
-  struct SenderEnd {
-    SendOutcome outcome;
-    std::optional<Error> failure;
-    /// check_pending_source has got its answer.
-    bool is_pending_source_checked = false;
-  };
-
   /// The cluster has lost a part of what a killed tap had released before `position`.
   struct DeferredLoss {
     InputPosition position;
@@ -101,29 +92,22 @@ class SendStream {
   };
 
   void start_next_sender(SendSession& session);
-  /// Sends `spool`, or the file if that is null.
-  void start_sender(SendSession& session, PendingSource* spool);
-  /// For a directory with nothing new: asks whether the cluster has lost what the ledger counts as sent.
-  void check_ledger(SendSession& session);
-  /// Asks the same for the drained spool of a killed tap, and then deletes that.
-  void check_pending_source(SendSession& session, PendingSource& spool);
-  /// For a sender that only compares the released position of `spool`, which is drained.
-  SenderOptions create_check_options(const PendingSource& spool);
-  SenderOptions create_options(const std::string& name, const PendingSource* spool);
-  void handle_sender_end(const SenderEnd& end, const ClusterMap& map, TimePoint now);
+  /// Sends `source`. If its `state` is drained, the sender only asks whether the cluster has lost what it has released.
+  void start_sender(SendSession& session, ChunkSource& source, const SourceState& state);
+  void report_loss(const std::string& loss, const InputPosition& released);
+  void handle_sender_end(const InputSender::End& sender_end, const ClusterMap& map, TimePoint now);
+  SourceState get_spool_state() const { return thread_ != nullptr ? thread_->get_spool().get_state() : SourceState{}; }
   void change_name();
   void end(const std::optional<Error>& failure = {});
 
   const Context& context_;
   SendInput input_;
   SpoolStore store_;
-  std::shared_ptr<SiblingStreams> siblings_;
   std::unique_ptr<InputThread> thread_;
   std::unique_ptr<FileSource> file_;
   std::unique_ptr<InputSender> sender_;
   /// The stream name of the last sender.
   std::string sender_name_;
-  std::optional<SenderEnd> sender_end_;
   uint32_t name_change_count_ = 0;
   /// Set once the source is compared with the name to which it is not sent.
   std::optional<AcceptedInput> other_name_input_;
@@ -131,6 +115,8 @@ class SendStream {
   std::vector<DeferredLoss> deferred_losses_;
   bool is_comparing_ = false;
   bool is_sending_file_ = false;
+  /// The last sender has the drained spool of a killed tap, which is deleted once the cluster has answered.
+  bool is_checking_pending_source_ = false;
   bool has_opened_for_input_ = false;
   /// Some sender has had the spool of this process's input.
   bool has_sent_input_ = false;

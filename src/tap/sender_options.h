@@ -8,11 +8,27 @@
 #include "base/error.h"
 #include "lanes/lane_sender.h"
 #include "tap/prefix_verifier.h"
+#include "tap/reporter.h"
 #include "tap/uncompared_inputs.h"
 
 namespace eagerpipe {
 
 inline constexpr std::string_view kLostDataAdvice = "to deliver it, send the input with another --stream";
+
+/// What follows a read of the source, for the comparison or for sending.
+enum class SendStep : uint8_t {
+  kContinues,
+  /// The source has no chunk now.
+  kWaits,
+  /// The comparison has ended, and the input after its match must be sent.
+  kSendRest,
+  /// The opened generation cannot take the source's next chunk.
+  kNeedsNextGeneration,
+  /// The result depends on an abort that waits for the sink.
+  kAwaitsAborts,
+  /// The source has ended, and nothing is left to send or unaccepted.
+  kEnded,
+};
 
 enum class SendOutcome : uint8_t {
   kSent,
@@ -62,17 +78,20 @@ struct SenderOptions {
   AcceptedInput accepted;
   GenerationHintStore hint_store;
   UncomparedInputs& uncompared_inputs;
-  /// The sender continues after it.
-  std::function<void(const Error& failure)> report_failure;
+  Reporter& reporter;
   /// The cluster has lost a part of what the source has released. `loss` names the generation.
   std::function<void(const std::string& loss)> report_loss;
   /// Follows each read of the source.
   std::function<void(const InputChunk& chunk)> handle_read;
-  /// Called once; `failure` is set with kFailed and kInterrupted. It must not destroy the sender.
-  std::function<void(SendOutcome outcome, const std::optional<Error>& failure)> handle_end;
+  /// Called once, when InputSender::get_end has a value. It must not destroy the sender.
+  std::function<void()> handle_end;
 
   /// Puts the stream's name before `message`.
   std::string describe(std::string_view message) const { return fmt::format("stream {:?}: {}", stream.name, message); }
+  /// The sender continues after it.
+  void report_failure(ExitCode code, std::string_view message) const {
+    reporter.report_failure({code, describe(message)});
+  }
 };
 
 }  // namespace eagerpipe

@@ -176,13 +176,15 @@ void Spool::start_writing(std::function<void()> notify) {
   is_writing_ = true;
 }
 
+std::unique_lock<std::mutex> Spool::lock_for_writing() {
+  std::unique_lock lock(mutex_);
+  return is_closed_ ? throw SpoolClosedError() : std::move(lock);
+}
+
 void Spool::append(FragmentHeader header, ByteView preamble, ByteView bytes) {
   header.preamble_bytes = preamble.size();
   header.data_bytes = bytes.size();
-  std::unique_lock lock(mutex_);
-  if (is_closed_) {
-    throw SpoolClosedError();
-  }
+  std::unique_lock lock = lock_for_writing();
   EAGERPIPE_CHECK(header.start.index == appended_.index && header.end.index == appended_.index + 1);
   if (!has_ledger_) {
     progress_.written = header.end;
@@ -222,10 +224,8 @@ void Spool::start_segment(uint64_t first_index) {
   std::random_device random;
   const SpoolSegment segment{first_index, first_index, uint64_t{random()} << 32 | random()};
   const fs::path path = directory_ / segment.get_file_name();
-  write_file_ = FileDescriptor();
-  FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  check_spool_operation(file.is_valid(), "create", path);
-  write_file_ = std::move(file);
+  write_file_ = FileDescriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  check_spool_operation(write_file_.is_valid(), "create", path);
   segments_.push_back(segment);
   remove_paths(take_released_segments());
 }
@@ -239,10 +239,7 @@ void Spool::set_partial_packet(bool has_partial_packet) {
 }
 
 void Spool::publish() {
-  const std::scoped_lock lock(mutex_);
-  if (is_closed_) {
-    throw SpoolClosedError();
-  }
+  std::unique_lock lock = lock_for_writing();
   if (std::exchange(published_, appended_).index == appended_.index) {
     return;
   }
@@ -251,14 +248,12 @@ void Spool::publish() {
     progress_.has_ended = has_appended_last_ ? 1 : 0;
     save_progress();
   }
-  if (notify_) {
-    notify_();
-  }
+  notify_();
 }
 
 void Spool::set_new_index(uint64_t index) {
   const std::scoped_lock lock(mutex_);
-  if (index < new_index_ && notify_) {
+  if (index < new_index_) {
     new_index_ = index;
     notify_();
   }
@@ -274,15 +269,7 @@ void Spool::finish_writing() {
   }
   write_file_ = FileDescriptor();
   remove_paths(take_released_segments());
-  if (notify_) {
-    notify_();
-  }
-}
-
-std::pair<uint64_t, uint64_t> Spool::get_spool_usage() const {
-  const std::scoped_lock lock(mutex_);
-  // A segment is deleted only as a whole, but what it has is no backlog once all of it is released.
-  return {progress_.released.index == appended_.index ? 0 : used_bytes_, settings_.limit_bytes};
+  notify_();
 }
 
 bool Spool::has_space(uint64_t size) const {
@@ -291,10 +278,7 @@ bool Spool::has_space(uint64_t size) const {
 }
 
 void Spool::wait_for_release(Duration timeout, bool is_file_system_full) {
-  std::unique_lock lock(mutex_);
-  if (is_closed_) {
-    throw SpoolClosedError();
-  }
+  std::unique_lock lock = lock_for_writing();
   write_file_ = FileDescriptor();
   if (const std::vector<fs::path> paths = take_released_segments(); !paths.empty()) {
     remove_paths(paths);
@@ -304,10 +288,6 @@ void Spool::wait_for_release(Duration timeout, bool is_file_system_full) {
   is_file_system_full_ = is_file_system_full;
   notify_();
   space_released_.wait_for(lock, timeout);
-}
-
-void Spool::synchronize() {
-  synchronize(true);
 }
 
 void Spool::synchronize_backlog() {
@@ -357,7 +337,7 @@ void Spool::synchronize(bool includes_fragments) {
 void Spool::close() {
   const std::scoped_lock lock(mutex_);
   is_closed_ = true;
-  notify_ = nullptr;
+  notify_ = [] {};
   space_released_.notify_one();
 }
 
@@ -400,44 +380,23 @@ void Spool::record_acceptance(const Acceptance& acceptance) {
   save_progress();
 }
 
-std::optional<Acceptance> Spool::get_acceptance() const {
+SourceState Spool::get_state() const {
   const std::scoped_lock lock(mutex_);
-  return progress_.acceptance.name_hash != 0 ? std::optional(progress_.acceptance) : std::nullopt;
-}
-
-bool Spool::has_acceptance() const {
-  const std::scoped_lock lock(mutex_);
-  return progress_.flags == kAcceptedFlag;
-}
-
-bool Spool::has_published_fragments() const {
-  const std::scoped_lock lock(mutex_);
-  return progress_.released.index < published_.index;
-}
-
-bool Spool::is_exhausted() const {
-  const std::scoped_lock lock(mutex_);
-  return !is_writing_ && read_position_.index >= published_.index;
-}
-
-bool Spool::is_full() const {
-  const std::scoped_lock lock(mutex_);
-  return is_writer_waiting_;
-}
-
-bool Spool::is_file_system_full() const {
-  const std::scoped_lock lock(mutex_);
-  return is_writer_waiting_ && is_file_system_full_;
-}
-
-bool Spool::is_rest_new() const {
-  const std::scoped_lock lock(mutex_);
-  return read_position_.index >= std::max(new_index_, sent_index_);
-}
-
-bool Spool::is_drained() const {
-  const std::scoped_lock lock(mutex_);
-  return !is_writing_ && progress_.released.index >= published_.index;
+  return {.released = progress_.released,
+          .is_released_position_guessed = is_released_position_guessed_,
+          .acceptance = progress_.acceptance.name_hash != 0 ? std::optional(progress_.acceptance) : std::nullopt,
+          .has_acceptance = progress_.flags == kAcceptedFlag,
+          .has_ledger = has_ledger_,
+          .is_writing = is_writing_,
+          .has_published_fragments = progress_.released.index < published_.index,
+          .is_exhausted = !is_writing_ && read_position_.index >= published_.index,
+          .is_drained = !is_writing_ && progress_.released.index >= published_.index,
+          .is_full = is_writer_waiting_,
+          .is_file_system_full = is_writer_waiting_ && is_file_system_full_,
+          .is_rest_new = read_position_.index >= std::max(new_index_, sent_index_),
+          // A segment is deleted only as a whole, but what it has is no backlog once all of it is released.
+          .used_bytes = progress_.released.index == appended_.index ? 0 : used_bytes_,
+          .limit_bytes = settings_.limit_bytes};
 }
 
 void Spool::remove_files() {

@@ -26,24 +26,14 @@ void check_spool_operation(bool is_successful, std::string_view action, const st
 
 [[noreturn]] void throw_ledger_damage(const std::filesystem::path& spool_directory);
 
-/// What an earlier process left unsent.
-class PendingSource : public ChunkSource {
- public:
-  /// Every chunk is released, and no further one comes.
-  virtual bool is_drained() const = 0;
-  /// Deletes what a drained source no longer needs.
-  virtual void remove_files() = 0;
-  virtual bool has_ledger() const { return false; }
-};
-
 /// A bounded queue on disk, between the thread that reads a live input and the event loop that sends it. The writer
 /// appends each read as a fragment at once, so a crash loses none, and publishes fragments when a chunk is due. The
 /// reader joins published fragments into chunks.
 ///
 /// The file `progress` has the released and the written position, and each fragment has its own. So the packets of any
 /// damaged or missing fragments can be counted. One thread may use the writer's methods, one those of ChunkSource, and
-/// any the others. Methods throw Error.
-class Spool final : public PendingSource {
+/// any get_state and the others. Methods throw Error.
+class Spool final : public ChunkSource {
  public:
   struct Settings {
     uint64_t limit_bytes = 0;
@@ -88,35 +78,23 @@ class Spool final : public PendingSource {
   /// Waits until something is released. The spool is full meanwhile, by its limit or else by its file system.
   void wait_for_release(Duration timeout, bool is_file_system_full = false);
 
-  /// Makes the fragments and the positions durable.
-  void synchronize();
+  /// Makes the positions durable, and with `includes_fragments` the fragments.
+  void synchronize(bool includes_fragments = true);
   /// To be called periodically: synchronizes the positions, and the fragments if some have outlasted a period.
   void synchronize_backlog();
   /// Ends the notifications, and makes append and wait_for_release throw.
   void close();
-  bool has_published_fragments() const;
-  /// The writer waits after a NoSpaceError.
-  bool is_file_system_full() const;
   const std::filesystem::path& get_directory() const { return directory_; }
   const Settings& get_settings() const { return settings_; }
 
-  std::optional<InputChunk> read_chunk() override;
-  std::optional<InputChunk> read_fragment() override;
-  void rewind() override { seek(get_released_position()); }
+  std::optional<InputChunk> read_chunk() override { return read_next(true); }
+  std::optional<InputChunk> read_fragment() override { return read_next(false); }
+  void rewind() override { seek(get_state().released); }
   void seek(const InputPosition& position) override;
   void release(const InputPosition& position) override;
-  InputPosition get_released_position() const override;
-  bool is_released_position_guessed() const override { return is_released_position_guessed_; }
   void record_acceptance(const Acceptance& acceptance) override;
-  std::optional<Acceptance> get_acceptance() const override;
-  bool is_exhausted() const override;
-  bool is_full() const override;
-  std::pair<uint64_t, uint64_t> get_spool_usage() const override;
-  bool is_rest_new() const override;
-  bool is_drained() const override;
+  SourceState get_state() const override;
   void remove_files() override;
-  bool has_acceptance() const override;
-  bool has_ledger() const override { return has_ledger_; }
 
  private:
   /// The cluster has accepted packets that it got from this spool.
@@ -141,6 +119,8 @@ class Spool final : public PendingSource {
     uint64_t acceptance_crc = 0;
   };
 
+  /// Throws SpoolClosedError.
+  std::unique_lock<std::mutex> lock_for_writing();
   bool load_progress();
   /// Needs the mutex.
   bool save_progress();
@@ -151,11 +131,13 @@ class Spool final : public PendingSource {
   void start_segment(uint64_t first_index);
   /// Needs the mutex. Returns the files that the caller must delete.
   std::vector<std::filesystem::path> take_released_segments();
-  void synchronize(bool includes_fragments);
 
   /// The next intact header with an index from `min_index` on and below `end_index`.
   std::optional<FragmentHeader> find_header(uint64_t min_index, uint64_t end_index);
-  std::optional<InputChunk> read_fragments(bool is_whole_chunk);
+  std::optional<InputChunk> read_next(bool is_whole_chunk);
+  /// Extends the empty `chunk` by fragments before `end`, or makes it a gap. `is_end_last` says that `end` ends the
+  /// input.
+  void read_fragments(InputChunk& chunk, const InputPosition& end, bool is_end_last, bool is_whole_chunk);
 
   const std::filesystem::path directory_;
   const Settings settings_;
@@ -170,7 +152,7 @@ class Spool final : public PendingSource {
 
   mutable std::mutex mutex_;
   std::condition_variable space_released_;
-  std::function<void()> notify_;
+  std::function<void()> notify_ = [] {};
   bool is_writing_ = false;
   bool is_closed_ = false;
   bool is_writer_waiting_ = false;
@@ -190,7 +172,7 @@ class Spool final : public PendingSource {
   uint64_t previous_period_index_ = 0;
   bool are_parents_synchronized_ = false;
 
-  // The reader's state.
+  // The reader's state. It changes the two positions only with the mutex.
   InputPosition read_position_;
   std::optional<SegmentReader> reader_;
   /// A sender has had the fragments below this index.

@@ -27,45 +27,51 @@ std::optional<FragmentHeader> Spool::find_header(uint64_t min_index, uint64_t en
   return std::nullopt;
 }
 
-std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
+std::optional<InputChunk> Spool::read_next(bool is_whole_chunk) {
   std::unique_lock lock(mutex_);
-  const InputPosition end = published_;
-  const Progress progress = progress_;
-  lock.unlock();
-  if (read_position_.index >= end.index) {
-    return std::nullopt;
+  // A comparison must see all that fills the spool, or it would wait for fragments that no release lets come.
+  if (!is_whole_chunk && is_writer_waiting_ && !has_ledger_ && read_position_.index >= published_.index) {
+    published_ = appended_;
   }
-  InputChunk chunk{.start = read_position_,
-                   .end = read_position_,
-                   .may_be_accepted = read_position_.index < sent_index_,
-                   .continues_generation = was_accepted_};
+  std::optional<InputChunk> chunk;
+  if (const InputPosition end = published_; read_position_.index < end.index) {
+    const bool is_end_last = progress_.has_ended != 0 && end.index == progress_.written.index;
+    lock.unlock();
+    chunk = {.start = read_position_,
+             .end = read_position_,
+             .may_be_accepted = read_position_.index < sent_index_,
+             .continues_generation = was_accepted_};
+    read_fragments(*chunk, end, is_end_last, is_whole_chunk);
+    lock.lock();
+    read_position_ = chunk->end;
+  }
+  sent_index_ = std::max(sent_index_, is_whole_chunk ? read_position_.index : 0);
+  return chunk;
+}
+
+void Spool::read_fragments(InputChunk& chunk, const InputPosition& end, bool is_end_last, bool is_whole_chunk) {
   if (is_whole_chunk) {
-    chunk.bytes.reserve(std::min<uint64_t>(settings_.chunk_bytes, end.offset - read_position_.offset));
+    chunk.bytes.reserve(std::min<uint64_t>(settings_.chunk_bytes, end.offset - chunk.start.offset));
   }
-  const auto make_gap = [this](const InputPosition& gap_end, Bytes preamble, bool is_last) {
-    const InputPosition start = std::exchange(read_position_, gap_end);
-    return InputChunk{.start = start,
-                      .end = gap_end,
-                      .preamble = std::move(preamble),
-                      .dropped_packet_count = gap_end.packet_count - start.packet_count,
-                      .is_last = is_last,
-                      .may_be_accepted = start.index < sent_index_,
-                      .continues_generation = was_accepted_,
-                      .is_gap = true};
+  const auto make_gap = [&chunk](const InputPosition& gap_end, Bytes preamble, bool is_last) {
+    chunk.end = gap_end;
+    chunk.bytes = Bytes();
+    chunk.preamble = std::move(preamble);
+    chunk.dropped_packet_count = gap_end.packet_count - chunk.start.packet_count;
+    chunk.is_last = is_last;
+    chunk.is_gap = true;
   };
-  for (Bytes preamble; read_position_.index < end.index;) {
-    const bool is_first = read_position_.index == chunk.start.index;
-    const std::optional<FragmentHeader> header = find_header(read_position_.index, end.index);
-    const bool is_next = header && header->start.index == read_position_.index;
+  for (Bytes preamble; chunk.end.index < end.index;) {
+    const bool is_first = chunk.end.index == chunk.start.index;
+    const std::optional<FragmentHeader> header = find_header(chunk.end.index, end.index);
+    const bool is_next = header && header->start.index == chunk.end.index;
     if (!is_first &&
         (!is_next || (header->data_bytes > 0 && chunk.bytes.size() + header->data_bytes > settings_.chunk_bytes))) {
       break;
     }
-    if (!header && known_end_ && read_position_.index < known_end_->index) {
-      return make_gap(*known_end_, {}, false);
-    }
     if (!header) {
-      return make_gap(end, {}, progress.has_ended != 0 && end.index == progress.written.index);
+      const bool has_known_end = known_end_ && chunk.end.index < known_end_->index;
+      return make_gap(has_known_end ? *known_end_ : end, {}, is_end_last && !has_known_end);
     }
     if (!reader_->read_data(*header, preamble, chunk.bytes)) {
       // Each damaged fragment with a header is a gap of its own, because the cluster may have accepted up to any.
@@ -91,7 +97,7 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
       chunk.start = header->start;
       chunk.preamble = preamble;
     }
-    chunk.end = read_position_ = header->end;
+    chunk.end = header->end;
     chunk.dropped_packet_count += header->dropped_packet_count;
     chunk.time_ns = header->time_ns;
     chunk.is_last = header->is_last != 0;
@@ -101,27 +107,6 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
       break;
     }
   }
-  return chunk;
-}
-
-std::optional<InputChunk> Spool::read_chunk() {
-  std::optional<InputChunk> chunk = read_fragments(true);
-  sent_index_ = std::max(sent_index_, read_position_.index);
-  return chunk;
-}
-
-std::optional<InputChunk> Spool::read_fragment() {
-  // A comparison must see all that fills the spool, or it would wait for fragments that no release lets come.
-  if (const std::scoped_lock lock(mutex_);
-      is_writer_waiting_ && !has_ledger_ && read_position_.index >= published_.index) {
-    published_ = appended_;
-  }
-  return read_fragments(false);
-}
-
-InputPosition Spool::get_released_position() const {
-  const std::scoped_lock lock(mutex_);
-  return progress_.released;
 }
 
 void Spool::seek(const InputPosition& position) {

@@ -51,8 +51,7 @@ bool write_fragment(const FileDescriptor& file, uint64_t offset, FragmentHeader&
 SegmentReader::SegmentReader(const std::filesystem::path& directory, const SpoolSegment& segment)
     : path_(directory / segment.get_file_name()),
       file_(::open(path_.c_str(), O_RDONLY | O_CLOEXEC)),
-      first_index_(segment.first_index),
-      magic_(segment.magic) {
+      segment_(segment) {
   check_file_operation(file_.is_valid() || errno == ENOENT, "open", path_);
 }
 
@@ -68,8 +67,8 @@ size_t SegmentReader::check_read(ssize_t result) const {
 
 std::optional<FragmentHeader> SegmentReader::find_header(uint64_t min_index, uint64_t size) {
   for (FragmentHeader header; offset_ + sizeof header <= size;) {
-    if (check_read(::pread(file_.get(), &header, sizeof header, offset_)) != sizeof header || header.magic != magic_ ||
-        header.crc != compute_header_crc(header)) {
+    if (check_read(::pread(file_.get(), &header, sizeof header, offset_)) != sizeof header ||
+        header.magic != segment_.magic || header.crc != compute_header_crc(header)) {
       find_magic(size);
     } else if (header.start.index < min_index) {
       skip_fragment(header);
@@ -81,7 +80,7 @@ std::optional<FragmentHeader> SegmentReader::find_header(uint64_t min_index, uin
 }
 
 void SegmentReader::find_magic(uint64_t size) {
-  const std::string_view magic(reinterpret_cast<const char*>(&magic_), sizeof magic_);
+  const std::string_view magic(reinterpret_cast<const char*>(&segment_.magic), sizeof segment_.magic);
   std::string window(kSearchBytes + magic.size(), 0);
   for (++offset_; offset_ < size; offset_ += kSearchBytes) {
     const size_t read_bytes = check_read(::pread(file_.get(), window.data(), window.size(), offset_));

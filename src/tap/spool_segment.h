@@ -61,7 +61,7 @@ class SegmentReader {
   /// Throws Error if the file exists and cannot be opened.
   SegmentReader(const std::filesystem::path& directory, const SpoolSegment& segment);
 
-  uint64_t get_first_index() const { return first_index_; }
+  uint64_t get_first_index() const { return segment_.first_index; }
   /// Moves to the next intact header with an index of `min_index` or more, in the first `size` bytes.
   std::optional<FragmentHeader> find_header(uint64_t min_index, uint64_t size);
   /// Appends the bytes of the fragment that find_header returned. If they are damaged it skips the fragment instead,
@@ -77,8 +77,7 @@ class SegmentReader {
 
   std::filesystem::path path_;
   FileDescriptor file_;
-  uint64_t first_index_;
-  uint64_t magic_;
+  SpoolSegment segment_;
   uint64_t offset_ = 0;
 };
 

@@ -9,6 +9,7 @@
 #include <sys/stat.h>
 
 #include "base/files.h"
+#include "tap/live_input.h"
 
 namespace eagerpipe {
 namespace {
@@ -18,15 +19,29 @@ namespace fs = std::filesystem;
 constexpr std::string_view kSpoolPrefix = "spool-";
 constexpr std::string_view kClusterLabelPrefix = "cluster-";
 
+std::vector<fs::path> list_by_prefix(const fs::path& directory, std::string_view prefix) {
+  std::vector<fs::path> paths = list_directory(directory);
+  std::erase_if(paths, [prefix](const fs::path& path) { return !path.filename().string().starts_with(prefix); });
+  return paths;
+}
+
+/// A spool that cannot be entered has no label.
+bool has_label(const fs::path& path, const std::string& label) {
+  std::error_code ignored;
+  return fs::exists(path / label, ignored);
+}
+
 }  // namespace
 
-std::optional<bool> SpoolStore::has_spool(const SpoolLocation& location, const std::string& stream_name) {
-  const fs::path directory = location.get_stream_directory(stream_name);
-  if (std::error_code ignored; !fs::exists(directory, ignored)) {
-    return std::nullopt;
+size_t SpoolStore::find_last_spooled_sibling(const SpoolLocation& location, const std::string& stream_name) {
+  std::error_code ignored;
+  for (size_t number = 2, last_number = 1;; ++number) {
+    const fs::path directory = location.get_stream_directory(get_sibling_name(stream_name, number));
+    if (!fs::exists(directory, ignored)) {
+      return last_number;
+    }
+    last_number = list_by_prefix(directory, kSpoolPrefix).empty() ? last_number : number;
   }
-  return std::ranges::any_of(list_directory(directory),
-                             [](const fs::path& path) { return path.filename().string().starts_with(kSpoolPrefix); });
 }
 
 SpoolStore::SpoolStore(const SpoolLocation& location, const std::string& stream_name, Spool::Settings settings,
@@ -38,27 +53,13 @@ SpoolStore::SpoolStore(const SpoolLocation& location, const std::string& stream_
       reporter_(reporter),
       first_release_(location.first_release_roots, stream_name, directory_.filename()) {
   pending_sources_ = first_release_.recover_runs([this](const fs::path& path) { lock_or_throw(path); }, reporter);
-  for (const Entry& entry : list_entries()) {
-    if (entry.labels.contains(location_.credential_label) ||
-        (!entry.has_cluster_label && entry.labels.contains(location_.seeds_label))) {
-      lock_or_throw(entry.path);
-      adopt(entry.path);
+  for (const fs::path& path : list_by_prefix(directory_, kSpoolPrefix)) {
+    if (has_label(path, location_.credential_label) ||
+        (list_by_prefix(path, kClusterLabelPrefix).empty() && has_label(path, location_.seeds_label))) {
+      lock_or_throw(path);
+      pending_paths_.insert(*adopted_paths_.insert(path).first);
     }
   }
-}
-
-std::vector<SpoolStore::Entry> SpoolStore::list_entries() const {
-  std::vector<Entry> entries;
-  for (const fs::path& path : list_directory(directory_)) {
-    if (path.filename().string().starts_with(kSpoolPrefix)) {
-      Entry& entry = entries.emplace_back(Entry{path});
-      for (const fs::path& label : list_directory(path)) {
-        entry.labels.insert(label.filename());
-        entry.has_cluster_label |= label.filename().string().starts_with(kClusterLabelPrefix);
-      }
-    }
-  }
-  return entries;
 }
 
 bool SpoolStore::lock(const fs::path& path) {
@@ -78,11 +79,6 @@ void SpoolStore::lock_or_throw(const fs::path& path) {
   }
 }
 
-void SpoolStore::adopt(const fs::path& path) {
-  adopted_paths_.insert(path);
-  pending_paths_.insert(path);
-}
-
 void SpoolStore::add_labels(const fs::path& path) const {
   for (const std::string& label : {location_.seeds_label, location_.credential_label, cluster_label_}) {
     if (!label.empty()) {
@@ -98,25 +94,26 @@ bool SpoolStore::identify_cluster(uint64_t cluster_id) {
   if (is_ledger_foreign) {
     adopted_paths_.erase(std::exchange(own_path_, {}));
   }
-  for (const Entry& entry : list_entries()) {
-    if (adopted_paths_.contains(entry.path)) {
+  for (const fs::path& path : list_by_prefix(directory_, kSpoolPrefix)) {
+    if (adopted_paths_.contains(path)) {
       continue;
     }
     // A spool that a running tap has locked is not pending. Ingress keeps the two taps apart.
-    if (entry.labels.contains(cluster_label_) && lock(entry.path)) {
-      adopt(entry.path);
-    } else if (::faccessat(AT_FDCWD, entry.path.c_str(), R_OK, AT_EACCESS) != 0 && errno == EACCES) {
+    if (has_label(path, cluster_label_) && lock(path)) {
+      pending_paths_.insert(*adopted_paths_.insert(path).first);
+    } else if (::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0 && errno == EACCES) {
       Reporter::print_notice(
           fmt::format("stream {:?}: the spool {} is another user's, whose next run sends what it holds", stream_name_,
-                      entry.path.string()));
-    } else if (!entry.has_cluster_label && std::ranges::any_of(entry.labels, [](const std::string& name) {
-                 return SpoolSegment::parse_file_name(name).has_value();
+                      path.string()));
+    } else if (list_by_prefix(path, kClusterLabelPrefix).empty() &&
+               std::ranges::any_of(list_directory(path), [](const fs::path& file) {
+                 return SpoolSegment::parse_file_name(file.filename()).has_value();
                })) {
       reporter_.report_failure(
           {ExitCode::kFailure,
            fmt::format("stream {:?}: the spool {} has unsent packets for a cluster with other seeds; "
                        "create the file {} in it if they are for this one",
-                       stream_name_, entry.path.string(), cluster_label_)});
+                       stream_name_, path.string(), cluster_label_)});
     }
   }
   for (const fs::path& path : adopted_paths_) {
@@ -135,8 +132,8 @@ fs::path SpoolStore::create_directory() {
     errno = error.value();
     check_spool_operation(!error, "create", directory_);
     uint64_t number = 0;
-    for (const Entry& entry : list_entries()) {
-      number = std::max<uint64_t>(number, std::atoll(entry.path.filename().c_str() + kSpoolPrefix.size()));
+    for (const fs::path& path : list_by_prefix(directory_, kSpoolPrefix)) {
+      number = std::max<uint64_t>(number, std::atoll(path.filename().c_str() + kSpoolPrefix.size()));
     }
     // A spool that this process has drained and removed keeps its number.
     fs::path path;
@@ -162,9 +159,9 @@ std::optional<SpoolStore::LedgerSpool> SpoolStore::open_ledger_spool() {
   // The credential may have been rotated, and a ring must be spooled even if the cluster does not answer.
   if (own_path_.empty() && !is_cluster_identified() && !first_release_.has_cursor()) {
     fs::path newest_path;
-    for (const Entry& entry : list_entries()) {
-      if (FileLedger::exists(entry.path) && entry.labels.contains(location_.seeds_label)) {
-        newest_path = std::max(newest_path, entry.path);
+    for (const fs::path& path : list_by_prefix(directory_, kSpoolPrefix)) {
+      if (FileLedger::exists(path) && has_label(path, location_.seeds_label)) {
+        newest_path = std::max(newest_path, path);
       }
     }
     is_own_path_assumed_ = !newest_path.empty() && lock(newest_path);
@@ -173,30 +170,30 @@ std::optional<SpoolStore::LedgerSpool> SpoolStore::open_ledger_spool() {
     }
   }
   if (own_path_.empty()) {
-    for (const Entry& entry : list_entries()) {
-      if (FileLedger::exists(entry.path) && !is_cluster_identified()) {
+    for (const fs::path& path : list_by_prefix(directory_, kSpoolPrefix)) {
+      if (FileLedger::exists(path) && !is_cluster_identified()) {
         return std::nullopt;
       }
       // Without that ledger, this process would send its files again.
-      if (FileLedger::exists(entry.path) && entry.labels.contains(cluster_label_)) {
-        lock_or_throw(entry.path);
+      if (FileLedger::exists(path) && has_label(path, cluster_label_)) {
+        lock_or_throw(path);
       }
     }
     first_release_.check_no_unidentified_cursor();
     create_directory();
   }
   const auto ledger = std::make_shared<FileLedger>(own_path_);
-  const auto spool = std::make_shared<Spool>(own_path_, settings_, ledger->get_writer_state().end);
+  const auto spool = std::make_shared<Spool>(own_path_, settings_, ledger->header.writer_state.end);
   first_release_.move_cursor(*ledger, *spool);
   return LedgerSpool{spool, ledger};
 }
 
-PendingSource* SpoolStore::find_pending_source() {
+ChunkSource* SpoolStore::find_pending_source() {
   while (!pending_sources_.empty() || !pending_paths_.empty()) {
     if (pending_sources_.empty()) {
       const fs::path path = pending_paths_.extract(pending_paths_.begin()).value();
       const auto commit =
-          FileLedger::exists(path) ? std::optional(FileLedger(path).get_writer_state().end) : std::nullopt;
+          FileLedger::exists(path) ? std::optional(FileLedger(path).header.writer_state.end) : std::nullopt;
       auto spool = std::make_unique<Spool>(path, settings_, commit);
       if (spool->was_interrupted()) {
         Reporter::print_notice(
@@ -210,10 +207,11 @@ PendingSource* SpoolStore::find_pending_source() {
                                              "have lost more packets than are counted as dropped",
                                              stream_name_)});
       }
-      needs_loss_check_ = spool->was_interrupted() && spool->has_acceptance() && spool->is_drained();
+      needs_loss_check_ =
+          spool->was_interrupted() && spool->get_state().has_acceptance && spool->get_state().is_drained;
       pending_sources_.push_back(std::move(spool));
     }
-    if (needs_loss_check_ || !pending_sources_.front()->is_drained()) {
+    if (needs_loss_check_ || !pending_sources_.front()->get_state().is_drained) {
       return pending_sources_.front().get();
     }
     remove_pending_source();
@@ -228,9 +226,7 @@ void SpoolStore::remove_pending_source() {
 }
 
 std::string SpoolStore::load_alternate_name() const {
-  const fs::path path = directory_ / ("name-" + cluster_label_);
-  std::error_code ignored;
-  return fs::exists(path, ignored) ? read_file(path) : "";
+  return has_label(directory_, "name-" + cluster_label_) ? read_file(directory_ / ("name-" + cluster_label_)) : "";
 }
 
 void SpoolStore::save_alternate_name(const std::string& name) const {

@@ -21,8 +21,8 @@ class SpoolStore {
     std::shared_ptr<FileLedger> ledger;
   };
 
-  /// Whether a tap has left a spool of `stream_name`, of any cluster; nothing if none has spooled for that name.
-  static std::optional<bool> has_spool(const SpoolLocation& location, const std::string& stream_name);
+  /// The highest number of a sibling of `stream_name` for which a tap has left a spool, of any cluster; 1 if none.
+  static size_t find_last_spooled_sibling(const SpoolLocation& location, const std::string& stream_name);
 
   /// Locks the spools that are known to be this cluster's. It creates nothing.
   SpoolStore(const SpoolLocation& location, const std::string& stream_name, Spool::Settings settings,
@@ -44,7 +44,7 @@ class SpoolStore {
   /// After identify_cluster: the oldest source that an earlier process left and that is not drained; null if none.
   /// A killed tap's spool that was drained from the start is returned too, until remove_pending_source is called,
   /// because only its position shows whether the cluster has lost that tap's input.
-  PendingSource* find_pending_source();
+  ChunkSource* find_pending_source();
   /// Deletes the drained source that find_pending_source has returned.
   void remove_pending_source();
 
@@ -56,17 +56,9 @@ class SpoolStore {
   UncomparedInputs& get_uncompared_inputs() { return uncompared_inputs_; }
 
  private:
-  struct Entry {
-    std::filesystem::path path;
-    std::set<std::string> labels;
-    bool has_cluster_label = false;
-  };
-
-  std::vector<Entry> list_entries() const;
   /// Returns false if another process has the lock.
   bool lock(const std::filesystem::path& path);
   void lock_or_throw(const std::filesystem::path& path);
-  void adopt(const std::filesystem::path& path);
   void add_labels(const std::filesystem::path& path) const;
   std::filesystem::path create_directory();
 
@@ -82,7 +74,7 @@ class SpoolStore {
   /// This cluster's spools that are not opened yet, oldest first.
   std::set<std::filesystem::path> pending_paths_;
   std::set<std::filesystem::path> adopted_paths_;
-  std::deque<std::unique_ptr<PendingSource>> pending_sources_;
+  std::deque<std::unique_ptr<ChunkSource>> pending_sources_;
   /// The first pending source stays although it is drained.
   bool needs_loss_check_ = false;
   std::filesystem::path own_path_;

@@ -87,6 +87,20 @@ void SpoolWriter::finish(bool is_required) {
   publish();
 }
 
+void SpoolWriter::retry_write(const auto& write, const auto& prepare_wait) {
+  while (true) {
+    try {
+      return write();
+    } catch (const NoSpaceError& error) {
+      prepare_wait();
+      if (!std::exchange(has_reported_full_file_system_, true)) {
+        Reporter::print_notice(fmt::format("{}; the input is read only as space becomes free", error.what()));
+      }
+      spool_.wait_for_release(kMaxWait, true);
+    }
+  }
+}
+
 void SpoolWriter::append(FragmentHeader header, ByteView bytes, uint64_t packet_count,
                          const std::optional<CaptureRange>& capture) {
   const InputPosition start = state_.end.position;
@@ -103,38 +117,16 @@ void SpoolWriter::append(FragmentHeader header, ByteView bytes, uint64_t packet_
                 .packet_count = start.packet_count + packet_count + header.dropped_packet_count};
   Bytes preamble = capture ? encode(*capture) : Bytes();
   append_bytes(preamble, state_.preamble);
-  while (true) {
-    try {
-      spool_.append(header, preamble, bytes);
-      break;
-    } catch (const NoSpaceError& error) {
-      publish();
-      wait_for_file_system(error);
-    }
-  }
+  retry_write([&] { spool_.append(header, preamble, bytes); }, [this] { publish(); });
   state_.end.position = header.end;
   state_.end.has_ended = header.is_last != 0;
 }
 
 void SpoolWriter::publish() {
-  while (commit_) {
-    try {
-      commit_(state_);
-      break;
-    } catch (const NoSpaceError& error) {
-      wait_for_file_system(error);
-    }
-  }
+  retry_write([this] { commit_(state_); }, [] {});
   spool_.publish();
   published_ = state_.end.position;
   publication_time_ = Clock::now();
-}
-
-void SpoolWriter::wait_for_file_system(const NoSpaceError& error) {
-  if (!std::exchange(has_reported_full_file_system_, true)) {
-    Reporter::print_notice(fmt::format("{}; the input is read only as space becomes free", error.what()));
-  }
-  spool_.wait_for_release(kMaxWait, true);
 }
 
 int SpoolWriter::run_timers() {
@@ -159,7 +151,7 @@ bool SpoolWriter::has_space(uint64_t reserved_bytes) const {
 }
 
 void SpoolWriter::wait_for_release() {
-  if (!spool_.has_published_fragments() && !has_space()) {
+  if (!spool_.get_state().has_published_fragments && !has_space()) {
     publish();
   }
   spool_.wait_for_release(kMaxWait);

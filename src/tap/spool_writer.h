@@ -71,12 +71,13 @@ class SpoolWriter {
   /// `header` has what is not derived from the bytes; `packet_count` is of the bytes.
   void append(FragmentHeader header, ByteView bytes = {}, uint64_t packet_count = 0,
               const std::optional<CaptureRange>& capture = {});
-  void wait_for_file_system(const NoSpaceError& error);
+  /// Calls `write` until it throws no NoSpaceError, and `prepare_wait` before each wait for space.
+  void retry_write(const auto& write, const auto& prepare_wait);
 
   Spool& spool_;
   State state_;
   Duration flush_interval_;
-  std::function<void(const State&)> commit_;
+  std::function<void(const State&)> commit_ = [](const State&) {};
   uint64_t publication_bytes_;
   InputPosition published_;
   TimePoint publication_time_;

@@ -22,22 +22,6 @@ StreamCapture::StreamCapture(SpoolWriter& writer, Kind kind)
   }
 }
 
-void StreamCapture::commit(size_t size) {
-  if (!filter_) {
-    cutter_.commit(size);
-    return;
-  }
-  filter_->commit(size);
-  append_filtered_records();
-}
-
-void StreamCapture::append_filtered_records() {
-  for (ByteView records; !(records = filter_->take_records(SIZE_MAX, true)).empty();) {
-    uncounted_damage_count_ += filter_->follows_damage() ? 1 : 0;
-    cutter_.append(records);
-  }
-}
-
 void StreamCapture::write_records(ByteView whole_records) {
   const uint64_t packet_count = scanner_.get_packet_count();
   const bool is_stream_empty = writer_.get_packet_count() == 0;
@@ -47,7 +31,10 @@ void StreamCapture::write_records(ByteView whole_records) {
   while (const auto part = cutter_.take_part()) {
     writer_.write_records(scanner_, part->bytes, keeps_damage_);
   }
-  writer_.add_dropped_packets(std::exchange(uncounted_damage_count_, 0));
+  for (ByteView records; filter_ && !(records = filter_->take_records(writer_.get_chunk_bytes(), true)).empty();) {
+    writer_.add_dropped_packets(filter_->follows_damage() ? 1 : 0);
+    writer_.write_records(scanner_, records);
+  }
   if (scanner_.get_packet_count() > packet_count) {
     const Duration now = std::chrono::system_clock::now().time_since_epoch();
     is_current_ =
@@ -76,7 +63,6 @@ std::string StreamCapture::finish(bool is_interrupted, bool has_read_error) {
   is_truncated_ = has_partial_record();
   if (filter_ && !is_interrupted) {
     filter_->finish();
-    append_filtered_records();
   }
   cutter_.finish();
   write_records();

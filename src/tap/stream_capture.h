@@ -25,7 +25,7 @@ class StreamCapture {
 
   /// Returns memory for the next bytes; commit then says how many were filled.
   MutableByteView get_space(size_t size) { return filter_ ? filter_->get_space(size) : cutter_.get_space(size); }
-  void commit(size_t size);
+  void commit(size_t size) { filter_ ? filter_->commit(size) : cutter_.commit(size); }
   /// Spools the whole records so far. An interface passes its own instead, which are at most a chunk or one record.
   void write_records(ByteView whole_records = {});
   /// If the input has nothing to read now: the packet time that its link has reached, if that is known to be quiet.
@@ -46,14 +46,11 @@ class StreamCapture {
   }
 
  private:
-  void append_filtered_records();
-
   SpoolWriter& writer_;
   Kind kind_;
   bool keeps_damage_;
-  /// With kOneOfCaptures, it precedes the cutter.
+  /// With kOneOfCaptures, it replaces the cutter.
   std::optional<RecordFilter> filter_;
-  uint64_t uncounted_damage_count_ = 0;
   ChunkCutter cutter_;
   CaptureScanner scanner_;
   bool is_current_ = false;

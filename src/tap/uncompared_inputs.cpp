@@ -17,16 +17,12 @@ UncomparedInputs::UncomparedInputs(fs::path directory) : directory_(std::move(di
   std::error_code ignored;
   for (const fs::directory_entry& file : fs::directory_iterator(directory_, ignored)) {
     Entry entry{.is_earlier = true};
-    const std::string name = file.path().filename();
-    if (std::sscanf(name.c_str(), "uncompared-%" SCNu64 "-%" SCNx64, &entry.offset, &entry.checksum) == 2 &&
-        get_path(entry) == file.path()) {
-      entries_.push_back(entry);
+    if (std::sscanf(file.path().filename().c_str(), "uncompared-%" SCNu64 "-%" SCNx64, &entry.offset,
+                    &entry.checksum) == 2 &&
+        file.path().extension() == ".pcap") {
+      entries_[file.path()] = entry;
     }
   }
-}
-
-fs::path UncomparedInputs::get_path(const Entry& entry) const {
-  return directory_ / fmt::format("uncompared-{}-{:016x}.pcap", entry.offset, entry.checksum);
 }
 
 fs::path UncomparedInputs::save_input(ChunkSource& source, const InputPosition& end, bool may_be_new) {
@@ -57,27 +53,27 @@ fs::path UncomparedInputs::save_input(ChunkSource& source, const InputPosition& 
     ::unlink(temporary_path.c_str());
     return {};
   }
-  fs::path path = get_path(entry);
+  fs::path path = directory_ / fmt::format("uncompared-{}-{:016x}.pcap", entry.offset, entry.checksum);
   check_file_operation(::fdatasync(file.get()) == 0 && ::rename(temporary_path.c_str(), path.c_str()) == 0, "write",
                        path);
   synchronize_directory(directory_);
-  std::erase_if(entries_, [&](const Entry& other) { return get_path(other) == path; });
-  entries_.push_back(entry);
+  entries_[path] = entry;
   return path;
 }
 
 void UncomparedInputs::remove_prefixes(const InputChunk& chunk) {
-  std::erase_if(entries_, [&](const Entry& entry) {
+  std::erase_if(entries_, [&](const auto& item) {
+    const auto& [path, entry] = item;
     return chunk.has_offset(entry.offset) && entry.offset > chunk.start.offset &&
-           chunk.compute_checksum_at(entry.offset) == entry.checksum && ::unlink(get_path(entry).c_str()) == 0;
+           chunk.compute_checksum_at(entry.offset) == entry.checksum && ::unlink(path.c_str()) == 0;
   });
 }
 
 std::vector<fs::path> UncomparedInputs::list_paths(bool includes_earlier) const {
   std::vector<fs::path> paths;
-  for (const Entry& entry : entries_) {
-    if (std::error_code ignored; (includes_earlier || !entry.is_earlier) && fs::exists(get_path(entry), ignored)) {
-      paths.push_back(get_path(entry));
+  for (const auto& [path, entry] : entries_) {
+    if (std::error_code ignored; (includes_earlier || !entry.is_earlier) && fs::exists(path, ignored)) {
+      paths.push_back(path);
     }
   }
   return paths;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <filesystem>
-#include <string>
+#include <map>
 #include <vector>
 
 #include "tap/chunk_source.h"
@@ -29,10 +29,8 @@ class UncomparedInputs {
     bool is_earlier = false;
   };
 
-  std::filesystem::path get_path(const Entry& entry) const;
-
   std::filesystem::path directory_;
-  std::vector<Entry> entries_;
+  std::map<std::filesystem::path, Entry> entries_;
 };
 
 }  // namespace eagerpipe

@@ -532,6 +532,16 @@ def test_unsent_file_is_not_taken_for_that_of_a_released_cursor(
     assert read_delivery(cluster, "rotation").counts == {unsent_name: 1}
 
 
+@pytest.mark.parametrize("name", ["part0.pcap", "part0"], ids=["renamed", "modified"])
+def test_changed_file_of_a_released_cursor_is_reported(cluster: Cluster, directory: Path, name: str) -> None:
+    arguments = install_released_cursor(directory, "part0")
+    (directory / "part0").rename(directory / name)
+    if name == "part0":
+        (directory / name).touch()
+    assert f'{name}" is sent from its start' in cluster.run(*arguments).stderr
+    assert "is sent from its start" not in cluster.run(*arguments).stderr
+
+
 def test_removed_file_of_a_released_cursor_is_reported(cluster: Cluster, directory: Path) -> None:
     # An unchanged file is not the cursor's, whatever its name.
     arguments = install_released_cursor(directory, "older", "part0", "part0.1", "part0.gz")

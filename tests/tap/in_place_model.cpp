@@ -194,9 +194,9 @@ class InPlaceModel {
 
   void run_tap(bool is_followed) {
     FileLedger ledger(spool_directory_.get_path());
-    Spool spool(spool_directory_.get_path(), {1U << 30, 4000}, ledger.get_writer_state().end);
+    Spool spool(spool_directory_.get_path(), {1U << 30, 4000}, ledger.header.writer_state.end);
     spool.start_writing([] {});
-    SpoolWriter writer(spool, ledger.get_writer_state(), 1ms);
+    SpoolWriter writer(spool, ledger.header.writer_state, 1ms);
     SpoolWriter::State writer_state;
     std::atomic<bool> is_stopping = false;
     // An idle tap commits periodically, which lets the file change on its thread.

@@ -89,7 +89,7 @@ TEST_F(SpoolTest, WriterWaitsAtLimitAndOrderIsKept) {
     }
   });
   for (uint8_t index = 0; index < 200; ++index) {
-    while (index < 150 && !spool->is_full()) {
+    while (index < 150 && !spool->get_state().is_full) {
       std::this_thread::yield();
     }
     std::optional<InputChunk> chunk;
@@ -237,7 +237,7 @@ TEST_F(SpoolTest, LedgerDropsAnIncompleteCommitWhole) {
   fs::resize_file(directory / "files", fs::file_size(directory / "files") - 1);
   const FileLedger ledger(directory);
   EXPECT_EQ(ledger.get_records().size(), 1);
-  EXPECT_EQ(ledger.get_writer_state().end.position.index, 1);
+  EXPECT_EQ(ledger.header.writer_state.end.position.index, 1);
 }
 
 TEST_F(SpoolTest, LedgerContinuesTheVersionsOfEarlierReleases) {

@@ -142,7 +142,7 @@ InputChunk FirstReleaseRun::read_gap() {
 }
 
 std::optional<InputChunk> FirstReleaseRun::read_chunk() {
-  if (is_exhausted()) {
+  if (get_state().is_exhausted) {
     return std::nullopt;
   }
   std::optional<Record> record = read_record(read_index_);
@@ -201,8 +201,7 @@ std::optional<FileCursor> recover_released_cursor(const fs::path& directory) {
     }
   }
   // After damage to the last run, the stored cursor may be the later one.
-  if (cursor &&
-      (!stored || stored->is_before(*cursor) || (!cursor->is_before(*stored) && cursor->offset > stored->offset))) {
+  if (cursor && (!stored || *stored < *cursor || (!(*cursor < *stored) && cursor->offset > stored->offset))) {
     write_private_file(path, to_text(encode(*cursor)));
     fs::last_write_time(path, write_time);
     return cursor;

@@ -11,7 +11,7 @@
 namespace eagerpipe {
 
 /// The chunks of one process, read where they are, so that they need no space for a copy.
-class FirstReleaseRun final : public PendingSource {
+class FirstReleaseRun final : public ChunkSource {
  public:
   /// The runs in a stream's `directory`, oldest first.
   static std::vector<std::unique_ptr<FirstReleaseRun>> list_runs(const std::filesystem::path& directory);
@@ -24,8 +24,9 @@ class FirstReleaseRun final : public PendingSource {
   std::optional<InputChunk> read_chunk() override;
   void rewind() override;
   void release(const InputPosition& position) override;
-  bool is_exhausted() const override { return read_index_ >= end_index_; }
-  bool is_drained() const override { return released_index_ >= end_index_; }
+  SourceState get_state() const override {
+    return {.is_exhausted = read_index_ >= end_index_, .is_drained = released_index_ >= end_index_};
+  }
   void remove_files() override;
 
  private:

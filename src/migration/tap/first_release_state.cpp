@@ -41,9 +41,9 @@ FirstReleaseRoots find_first_release_roots(const fs::path& root, const fs::path&
   return result;
 }
 
-std::deque<std::unique_ptr<PendingSource>> FirstReleaseState::recover_runs(
+std::deque<std::unique_ptr<ChunkSource>> FirstReleaseState::recover_runs(
     const std::function<void(const fs::path&)>& lock_directory, Reporter& reporter) {
-  std::deque<std::unique_ptr<PendingSource>> runs;
+  std::deque<std::unique_ptr<ChunkSource>> runs;
   for (const fs::path& root : roots_.own) {
     const fs::path directory = root / directory_name_;
     if (FirstReleaseRun::list_runs(directory).empty() && !has_released_cursor(directory)) {
@@ -51,7 +51,7 @@ std::deque<std::unique_ptr<PendingSource>> FirstReleaseState::recover_runs(
     }
     lock_directory(directory);
     const std::optional<FileCursor> cursor = recover_released_cursor(directory);
-    if (cursor && (!cursor_ || cursor_->is_before(*cursor))) {
+    if (cursor && (!cursor_ || *cursor_ < *cursor)) {
       cursor_ = cursor;
       cursor_time_ = get_released_cursor_time(directory);
     }

@@ -30,7 +30,7 @@ class FirstReleaseState {
       : roots_(roots), stream_name_(std::move(stream_name)), directory_name_(std::move(directory_name)) {}
 
   /// Locks its directories, loads its cursor, and returns its unsent chunks, oldest first.
-  std::deque<std::unique_ptr<PendingSource>> recover_runs(
+  std::deque<std::unique_ptr<ChunkSource>> recover_runs(
       const std::function<void(const std::filesystem::path&)>& lock_directory, Reporter& reporter);
   bool has_cursor() const { return cursor_.has_value(); }
   /// Before a new ledger is created, which would send that cursor's files again.
