@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "capture/chunk_buffers.h"
 #include "capture/input_prefetch.h"
 
 namespace eagerpipe {
@@ -38,8 +39,9 @@ Bytes ChunkCutter::extract_bytes(const Chunk& chunk) {
     return {chunk.bytes.begin(), chunk.bytes.end()};
   }
   Bytes bytes = std::exchange(buffer_, {});
-  buffer_.reserve(bytes.capacity());
-  buffer_.assign(bytes.data() + start_, bytes.data() + end_);
+  buffer_ = take_chunk_buffer(bytes.capacity());
+  buffer_.resize(std::max(buffer_.size(), end_ - start_));
+  std::copy_n(bytes.data() + start_, end_ - start_, buffer_.data());
   bytes.resize(start_);
   boundary_ -= start_;
   end_ -= std::exchange(start_, 0);

@@ -3,7 +3,9 @@
 #include <future>
 #include <thread>
 
+#include <isa-l/crc.h>
 #include <unistd.h>
+#include <zlib.h>
 
 #include "base/blocking_queue.h"
 
@@ -11,9 +13,9 @@ namespace eagerpipe {
 namespace {
 
 constexpr size_t kPieceBytes = 256U << 10;
-constexpr size_t kThreadCount = 4;
+constexpr size_t kThreadCount = 7;
 
-using Read = std::packaged_task<ssize_t()>;
+using Read = std::packaged_task<ParallelRead()>;
 
 class ReadThreads {
  public:
@@ -28,12 +30,7 @@ class ReadThreads {
   }
   ~ReadThreads() { reads_.close(); }
 
-  std::future<ssize_t> start_read(int descriptor, uint64_t offset, MutableByteView destination) {
-    Read read([=] { return ::pread(descriptor, destination.data(), destination.size(), static_cast<off_t>(offset)); });
-    std::future<ssize_t> size = read.get_future();
-    reads_.push(std::move(read));
-    return size;
-  }
+  void start_read(Read read) { reads_.push(std::move(read)); }
 
  private:
   BlockingQueue<Read> reads_{SIZE_MAX};
@@ -42,24 +39,34 @@ class ReadThreads {
 
 }  // namespace
 
-ByteView read_chunk_in_parallel(int descriptor, uint64_t offset, ChunkCutter& cutter) {
+ParallelRead read_chunk_in_parallel(int descriptor, uint64_t offset, ChunkCutter& cutter, bool computes_crc) {
   static ReadThreads threads;
   const size_t piece_count = cutter.get_missing_bytes() / kPieceBytes;
   const MutableByteView space = cutter.get_space(piece_count * kPieceBytes);
-  std::vector<std::future<ssize_t>> sizes(piece_count);
-  for (size_t index = 0; index < piece_count; ++index) {
-    sizes[index] =
-        threads.start_read(descriptor, offset + index * kPieceBytes, space.subspan(index * kPieceBytes, kPieceBytes));
+  const auto read_piece = [=](size_t index) {
+    uint8_t* const data = space.data() + index * kPieceBytes;
+    const size_t size =
+        std::max<ssize_t>(::pread(descriptor, data, kPieceBytes, static_cast<off_t>(offset + index * kPieceBytes)), 0);
+    return ParallelRead{{data, size}, computes_crc ? crc32_gzip_refl(0, data, size) : 0};
+  };
+  std::vector<std::future<ParallelRead>> pieces(piece_count);
+  for (size_t index = 1; index < piece_count; ++index) {
+    Read read([=] { return read_piece(index); });
+    pieces[index] = read.get_future();
+    threads.start_read(std::move(read));
   }
-  size_t total_size = 0;
+  ParallelRead result;
   for (size_t index = 0; index < piece_count; ++index) {
-    if (const ssize_t size = sizes[index].get(); size > 0 && total_size == index * kPieceBytes) {
-      total_size += size;
+    // This thread reads the first piece while the others wake up.
+    const ParallelRead piece = index == 0 ? read_piece(0) : pieces[index].get();
+    if (const size_t size = piece.bytes.size(); size > 0 && result.bytes.size() == index * kPieceBytes) {
+      result.bytes = space.first(result.bytes.size() + size);
+      result.crc = crc32_combine(result.crc, piece.crc, static_cast<z_off_t>(size));
       cutter.commit(size);
       cutter.scan_input();
     }
   }
-  return space.first(total_size);
+  return result;
 }
 
 }  // namespace eagerpipe

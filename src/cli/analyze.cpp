@@ -131,7 +131,7 @@ void run_analyze(const AnalyzeOptions& options) {
     }
     if (const int descriptor = reader.get_descriptor(); lanes && reader.is_plain()) {
       // For a pipe, each of these calls fails and changes nothing.
-      const ByteView bytes = read_chunk_in_parallel(descriptor, ::lseek(descriptor, 0, SEEK_CUR), cutter);
+      const ByteView bytes = read_chunk_in_parallel(descriptor, ::lseek(descriptor, 0, SEEK_CUR), cutter, false).bytes;
       ::lseek(descriptor, static_cast<off_t>(bytes.size()), SEEK_CUR);
     }
     size_t size = 0;

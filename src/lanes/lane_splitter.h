@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "capture/chunk_buffers.h"
 #include "stages/reassembly/capture_reader.h"
 #include "stages/reassembly/lane_records.h"
 #include "stages/reassembly/packet_decoder.h"
@@ -65,6 +66,8 @@ struct Round {
   std::vector<LaneChunk> lanes;
   /// The tails that are not in `bytes`.
   std::deque<Bytes> copied_tails;
+
+  ~Round() { recycle_chunk_buffer(std::move(bytes)); }
 
   /// `offset` is the size of the lane's earlier chunks.
   ChunkInfo describe_lane_chunk(size_t lane_index, uint64_t offset) const;

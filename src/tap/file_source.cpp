@@ -52,10 +52,13 @@ std::optional<InputChunk> FileSource::read_chunk() {
         std::make_unique<OpenFile>(OpenFile{ChunkCutter(chunk_bytes_), {path_, descriptor_}, {path_, read_raw, false}});
   }
   std::optional<ChunkCutter::Chunk> cut;
+  StreamRangeCrc known_range;
   while (!(cut = file_->cutter.take_chunk())) {
     if (reads_in_parallel_ && file_->reader.is_plain()) {
-      file_->content.accept_bytes(
-          read_chunk_in_parallel(descriptor_.get(), file_->content.get_offset(), file_->cutter));
+      const uint64_t offset = file_->content.get_offset();
+      const auto [bytes, crc] = read_chunk_in_parallel(descriptor_.get(), offset, file_->cutter, true);
+      file_->content.accept_bytes(bytes);
+      known_range = bytes.empty() ? known_range : StreamRangeCrc{offset, bytes.size(), crc};
     }
     size_t size = 0;
     try {
@@ -76,9 +79,10 @@ std::optional<InputChunk> FileSource::read_chunk() {
   } else {
     file_->scanner.scan(cut->bytes);
   }
-  chunk.end = file_->position = {.offset = cut->offset + cut->bytes.size(),
-                                 .checksum = extend_stream_checksum(chunk.start.checksum, cut->offset, cut->bytes),
-                                 .packet_count = file_->scanner.get_packet_count()};
+  chunk.end =
+      file_->position = {.offset = cut->offset + cut->bytes.size(),
+                         .checksum = extend_stream_checksum(chunk.start.checksum, cut->offset, cut->bytes, known_range),
+                         .packet_count = file_->scanner.get_packet_count()};
   chunk.bytes = file_->cutter.extract_bytes(*cut);
   if (chunk.is_last) {
     chunk.is_input_damaged = !damage_.empty() || chunk.end.offset == 0;
