@@ -15,6 +15,7 @@
 #include "cli/lane_option.h"
 #include "cli/standard_output.h"
 #include "pipeline/lane_pipeline.h"
+#include "pipeline/overlapped_pipeline.h"
 #include "pipeline/pipeline_config.h"
 #include "stages/classification/classification_stage.h"
 
@@ -102,12 +103,19 @@ void run_analyze(const AnalyzeOptions& options) {
   const StreamInfo stream_info{.tenant = options.tenant, .name = get_stream_name(options)};
   std::optional<LocalPipeline> pipeline;
   std::optional<LanePipeline> lanes;
+  std::optional<OverlappedPipeline> overlapped;
   try {
     PipelineSpec spec =
         options.config_path.empty() ? make_default_pipeline() : read_pipeline_config(options.config_path);
     add_indicator_sets(options.indicator_sets, spec);
-    if (options.lane_count > 1) {
+    const size_t classification_index =
+        std::ranges::find_if(spec.stages, &StageSpec::is_classification) - spec.stages.begin();
+    if (std::error_code ignored; options.lane_count > 1) {
       lanes.emplace(spec, stream_info, options.lane_count, print_result);
+    } else if (!options.indicator_sets.empty() && classification_index > 0 && options.path != "-" &&
+               std::filesystem::is_regular_file(options.path, ignored)) {
+      // The results of a pipe must not wait for its next chunk.
+      overlapped.emplace(spec, classification_index, stream_info);
     } else {
       pipeline.emplace(spec);
     }
@@ -124,8 +132,13 @@ void run_analyze(const AnalyzeOptions& options) {
       info.byte_count = chunk->bytes.size();
       info.is_last = chunk->is_last;
       info.is_input_damaged = info.is_last && (read_error || info.offset + info.byte_count == 0);
-      lanes ? lanes->process_chunk(info, cutter.extract_bytes(*chunk))
-            : pipeline->process_chunk(stream, info, chunk->bytes, print_result);
+      if (lanes) {
+        lanes->process_chunk(info, cutter.extract_bytes(*chunk));
+      } else if (overlapped) {
+        overlapped->process_chunk(info, chunk->bytes, print_result);
+      } else {
+        pipeline->process_chunk(stream, info, chunk->bytes, print_result);
+      }
       ++info.sequence;
       continue;
     }

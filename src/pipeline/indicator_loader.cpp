@@ -24,8 +24,9 @@ std::string read_content(const std::filesystem::path& path) {
   }
 }
 
-/// A node's file is named by its digest, so it never changes.
-std::shared_ptr<const IndicatorSet> share_stored_set(const std::filesystem::path& path) {
+/// A node's file is named by its digest, so it never changes. One of `analyze` may be a pipe, which the lanes can read
+/// only once.
+std::shared_ptr<const IndicatorSet> share_set(const std::filesystem::path& path, bool may_be_list) {
   static std::mutex mutex;
   // A factory's thread may still run when the process exits.
   static auto& sets = *new std::map<std::filesystem::path, std::weak_ptr<const IndicatorSet>>();
@@ -33,7 +34,7 @@ std::shared_ptr<const IndicatorSet> share_stored_set(const std::filesystem::path
   std::erase_if(sets, [](const auto& entry) { return entry.second.expired(); });
   std::shared_ptr<const IndicatorSet> set = sets[path].lock();
   if (set == nullptr) {
-    sets[path] = set = std::make_shared<IndicatorSet>(read_content(path));
+    sets[path] = set = may_be_list ? read_indicator_file(path) : std::make_shared<IndicatorSet>(read_content(path));
   }
   return set;
 }
@@ -41,7 +42,7 @@ std::shared_ptr<const IndicatorSet> share_stored_set(const std::filesystem::path
 std::shared_ptr<const IndicatorSet> wait_for_stored_set(const std::filesystem::path& path, TimePoint deadline) {
   while (true) {
     try {
-      return share_stored_set(path);
+      return share_set(path, false);
     } catch (const std::invalid_argument& error) {
       if (std::chrono::steady_clock::now() > deadline) {
         throw std::invalid_argument(fmt::format(
@@ -74,7 +75,7 @@ std::vector<NamedIndicatorSet> load_indicator_sets(const StageSpec& stage) {
   sets.reserve(stage.indicator_sets.size());
   for (const IndicatorSetSpec& spec : stage.indicator_sets) {
     sets.push_back({spec.tenant, spec.name,
-                    directory.empty() ? read_indicator_file(spec.file_name)
+                    directory.empty() ? share_set(spec.file_name, true)
                                       : wait_for_stored_set(directory / spec.file_name, deadline)});
   }
   return sets;

@@ -1,11 +1,13 @@
 #include "stages/classification/indicator_list.h"
 
+#include <bit>
+#include <cstring>
 #include <stdexcept>
-#include <utility>
 
 #include <fmt/format.h>
 
 #include "stages/classification/indicator_set.h"
+#include "stages/classification/parallel_tasks.h"
 #include "stages/events/text.h"
 
 namespace eagerpipe {
@@ -13,6 +15,8 @@ namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr size_t kMaxQuotedBytes = 80;
+/// The text is parsed in parallel, in blocks of whole lines of about this size.
+constexpr size_t kBlockBytes = 256U << 10;
 
 enum CharacterClass : uint8_t {
   kDigit = 1,
@@ -23,24 +27,67 @@ enum CharacterClass : uint8_t {
   kColon = 16,
   kSlash = 32,
   kOther = 64,
-  kFieldEnd = 128,
+  /// In addition to a letter's class.
+  kUppercase = 128,
 };
 
-constexpr std::array<uint8_t, 256> kClasses = [] {
-  std::array<uint8_t, 256> classes{};
-  classes.fill(kOther);
-  const auto assign = [&](std::string_view characters, uint8_t value) {
-    std::ranges::for_each(characters, [&](uint8_t character) { classes[character] = value; });
-  };
-  assign("0123456789", kDigit);
-  assign("abcdefABCDEF", kHexLetter);
-  assign("ghijklmnopqrstuvwxyzGHIJKLMNOPQRSTUVWXYZ-_", kLetter);
-  assign(".", kDot);
-  assign(":", kColon);
-  assign("/", kSlash);
-  assign(",;\t \"\r\n", kFieldEnd);
-  return classes;
-}();
+using Characters = uint8_t __attribute__((vector_size(16)));
+
+bool is_field_end(char character) {
+  return character == '\n' || character == '\r' || character == ',' || character == ';' || character == '\t' ||
+         character == ' ' || character == '"';
+}
+
+/// Returns the CharacterClass of each, but 0 for kOther and for the end of a field.
+Characters classify_characters(Characters characters) {
+  const Characters letter_indexes = (characters | 0x20) - 'a';
+  const auto is_hex_letter = letter_indexes < 6;
+  const auto is_label_character = (letter_indexes < 26) | (characters == '-') | (characters == '_');
+  return std::bit_cast<Characters>(((characters - '0' < 10) & char{kDigit}) | (is_hex_letter & char{kHexLetter}) |
+                                   (is_label_character & ~is_hex_letter & char{kLetter}) |
+                                   ((characters == '.') & char{kDot}) | ((characters == ':') & char{kColon}) |
+                                   ((characters == '/') & char{kSlash}) |
+                                   ((characters - 'A' < 26) & static_cast<char>(kUppercase)));
+}
+
+/// Returns the length of the field at the start of `text`, and adds its classes to `classes`.
+size_t scan_field(std::string_view text, uint8_t& classes) {
+  static_assert(std::endian::native == std::endian::little);
+  constexpr Characters kIndexes{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+  Characters all_classes{};
+  size_t size = 0;
+  while (true) {
+    Characters characters{};
+    if (text.size() - size >= sizeof characters) [[likely]] {
+      std::memcpy(&characters, text.data() + size, sizeof characters);
+    } else {
+      std::array<char, sizeof characters> padded{};
+      text.copy(padded.data(), padded.size(), size);
+      characters = std::bit_cast<Characters>(padded);
+    }
+    const Characters next_classes = classify_characters(characters);
+    const auto [low, high] = std::bit_cast<std::array<uint64_t, 2>>(next_classes == 0);
+    if ((low | high) == 0) {
+      all_classes |= next_classes;
+      size += sizeof characters;
+      continue;
+    }
+    const auto count = static_cast<uint8_t>(std::countr_zero(low) / 8 + (low == 0 ? std::countr_zero(high) / 8 : 0));
+    all_classes |= next_classes & std::bit_cast<Characters>(kIndexes < count);
+    size += count;
+    if (size == text.size() || is_field_end(text[size])) {
+      break;
+    }
+    classes |= kOther;
+    ++size;
+  }
+  auto [word, other_word] = std::bit_cast<std::array<uint64_t, 2>>(all_classes);
+  word |= other_word;
+  word |= word >> 32;
+  word |= word >> 16;
+  classes |= static_cast<uint8_t>(word | word >> 8);
+  return size;
+}
 
 /// The start of a line.
 struct Field {
@@ -51,7 +98,7 @@ struct Field {
   /// The rest of the line.
   std::string_view rest;
 
-  bool has_only(uint8_t allowed_classes) const { return (classes & ~allowed_classes) == 0; }
+  bool has_only(uint8_t allowed_classes) const { return (classes & ~(allowed_classes | kUppercase)) == 0; }
 };
 
 Field take_field(std::string_view& text) {
@@ -61,10 +108,8 @@ Field take_field(std::string_view& text) {
     ++start;
   }
   field.is_wildcard = text.substr(start).starts_with("*.");
-  size_t end = start += field.is_wildcard ? 1 : 0;
-  for (; end < text.size() && kClasses[static_cast<uint8_t>(text[end])] != kFieldEnd; ++end) {
-    field.classes |= kClasses[static_cast<uint8_t>(text[end])];
-  }
+  start += field.is_wildcard ? 1 : 0;
+  const size_t end = start + scan_field(text.substr(start), field.classes);
   field.text = text.substr(start, end - start);
   size_t line_end = end;
   while (line_end < text.size() && text[line_end] != '\n' && text[line_end] != '\r') {
@@ -96,25 +141,29 @@ bool is_hash(const Field& field) {
 /// A number as the last label is a wrong address, a date or a score.
 bool is_host_name(const Field& field) {
   const std::string_view name = remove_trailing_dot(field.text);
-  const size_t dot = name.rfind('.');
-  return field.has_only(kDigit | kHexLetter | kLetter | kDot) && name.size() <= IndicatorSet::kMaxTextBytes &&
-         dot != name.npos && name.find("..") == name.npos &&
-         name.find_first_not_of("0123456789-", dot + 1) != name.npos;
+  if (!field.has_only(kDigit | kHexLetter | kLetter | kDot) || (field.classes & kDot) == 0 ||
+      name.size() > IndicatorSet::kMaxTextBytes || name.find("..") != name.npos) {
+    return false;
+  }
+  const auto last_letter = std::find_if(name.rbegin(), name.rend(), [](char character) {
+    return character != '-' && (character < '0' || character > '9');
+  });
+  return last_letter != name.rend() && *last_letter != '.' &&
+         (name.size() == field.text.size() || name.find('.') != name.npos);
 }
 
 /// Returns why `field` is no indicator, or an empty string.
 std::string_view add_field(const Field& field, IndicatorSet::Builder& builder) {
   if (!field.rest.empty()) {
     const std::string_view next = trim_blanks(field.rest);
-    const bool has_next_word =
-        !next.empty() && kClasses[static_cast<uint8_t>(next[0])] != kFieldEnd && !is_comment(next);
+    const bool has_next_word = !next.empty() && !is_field_end(next[0]) && !is_comment(next);
     const bool is_hosts_line = field.text == "0.0.0.0" || field.text == "127.0.0.1";
     if (has_next_word && (field.rest.starts_with(' ') || is_hosts_line)) {
       return "expected one indicator, and further columns only after a comma, semicolon or tab";
     }
   }
   if (!field.is_wildcard &&
-      field.has_only((field.classes & kColon) != 0 ? ~(kLetter | kOther) : kDigit | kDot | kSlash)) {
+      field.has_only(kDigit | kDot | kSlash | ((field.classes & kColon) != 0 ? kColon | kHexLetter : 0))) {
     if (const std::optional<AddressRange> range = AddressRange::parse(field.text)) {
       builder.add_range(*range);
       return {};
@@ -123,35 +172,82 @@ std::string_view add_field(const Field& field, IndicatorSet::Builder& builder) {
   if (!is_host_name(field) && !is_hash(field)) {
     return "expected an IP address, a CIDR range, an ASCII host name or a hash in the first column, not defanged";
   }
-  builder.add_text(field.text);
+  builder.add_text(field.text, (field.classes & (kUppercase | kColon)) == 0);
   return {};
+}
+
+struct InvalidLine {
+  /// Within its block.
+  size_t line_index = 0;
+  std::string_view text;
+  std::string_view cause;
+  /// It is its block's first row, and has a word in its first column.
+  bool may_be_header = false;
+};
+
+struct Block {
+  std::string_view text;
+  size_t line_count = 0;
+  bool has_rows = false;
+  std::vector<InvalidLine> invalid_lines;
+};
+
+std::vector<Block> split_into_blocks(std::string_view text) {
+  std::vector<Block> blocks;
+  while (!text.empty()) {
+    std::string_view rest = text.substr(std::min(kBlockBytes, text.size()));
+    take_field(rest);
+    blocks.push_back({text.substr(0, text.size() - rest.size())});
+    text = rest;
+  }
+  return blocks;
+}
+
+[[gnu::flatten]] Block parse_block(std::string_view text, IndicatorSet::Builder& builder) {
+  if (text.find('\0') != std::string_view::npos) {
+    throw std::invalid_argument("the file is not UTF-8 text; it may be compressed, or UTF-16");
+  }
+  Block block{text};
+  for (; !text.empty(); ++block.line_count) {
+    const Field field = take_field(text);
+    if (is_empty_line(field)) {
+      continue;
+    }
+    if (const std::string_view cause = add_field(field, builder); !cause.empty()) {
+      const bool is_word = (field.classes & (kDot | kColon | kOther)) == 0 && (field.classes & kLetter) != 0;
+      block.invalid_lines.push_back({block.line_count,
+                                     {field.text.data(), field.text.size() + field.rest.size()},
+                                     cause,
+                                     is_word && !block.has_rows});
+    }
+    block.has_rows = true;
+  }
+  return block;
 }
 
 }  // namespace
 
 std::string compile_indicator_list(std::string_view text, const InvalidLineHandler& handle_invalid_line) {
-  if (text.find('\0') != std::string_view::npos) {
-    throw std::invalid_argument("the file is not UTF-8 text; it may be compressed, or UTF-16");
-  }
   text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-  IndicatorSet::Builder builder;
-  builder.reserve(std::min<size_t>(std::ranges::count(text, '\n') + 1, IndicatorSet::kMaxEntryCount));
-  bool may_be_header = true;
-  for (size_t line_number = 1; !text.empty(); ++line_number) {
-    const Field field = take_field(text);
-    if (is_empty_line(field)) {
-      continue;
+  std::vector<Block> blocks = split_into_blocks(text);
+  std::vector<IndicatorSet::Builder> builders(std::min(count_usable_cores(), blocks.size()));
+  run_parallel_tasks(blocks.size(), builders.size(), [&](size_t index, size_t thread_index) {
+    blocks[index] = parse_block(blocks[index].text, builders[thread_index]);
+  });
+  size_t first_line_number = 1;
+  bool has_earlier_rows = false;
+  for (const Block& block : blocks) {
+    for (const InvalidLine& line : block.invalid_lines) {
+      if (has_earlier_rows || !line.may_be_header) {
+        const std::string description = fmt::format("line {}: {:?} is invalid; {}", first_line_number + line.line_index,
+                                                    line.text.substr(0, kMaxQuotedBytes), line.cause);
+        handle_invalid_line ? handle_invalid_line(description) : throw std::invalid_argument(description);
+      }
     }
-    const std::string_view cause = add_field(field, builder);
-    const bool is_header = std::exchange(may_be_header, false) && (field.classes & (kDot | kColon | kOther)) == 0 &&
-                           (field.classes & kLetter) != 0;
-    if (!cause.empty() && !is_header) {
-      const std::string line = fmt::format("{}{}", field.text, field.rest).substr(0, kMaxQuotedBytes);
-      const std::string description = fmt::format("line {}: {:?} is invalid; {}", line_number, line, cause);
-      handle_invalid_line ? handle_invalid_line(description) : throw std::invalid_argument(description);
-    }
+    first_line_number += block.line_count;
+    has_earlier_rows |= block.has_rows;
   }
-  return std::move(builder).create_image();
+  return IndicatorSet::Builder::create_image(builders);
 }
 
 }  // namespace eagerpipe

@@ -1,13 +1,15 @@
 #include "stages/classification/indicator_set.h"
 
+#include <bit>
 #include <cstring>
 #include <numeric>
 #include <stdexcept>
 
-#include <boost/sort/spreadsort/integer_sort.hpp>
 #include <fmt/format.h>
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "stages/classification/parallel_tasks.h"
 #include "stages/events/text.h"
 
 namespace eagerpipe {
@@ -36,9 +38,10 @@ T read_element(const std::string& image, size_t offset, size_t index) {
   return element;
 }
 
+/// The allocator aligns an image, and the layout each of its arrays.
 template <class T>
-void append_elements(std::string& image, std::span<const T> elements) {
-  image.append(reinterpret_cast<const char*>(elements.data()), elements.size_bytes());
+std::span<T> view_elements(std::string& image, size_t offset, size_t count) {
+  return {reinterpret_cast<T*>(image.data() + offset), count};
 }
 
 }  // namespace
@@ -48,7 +51,7 @@ IndicatorSet::Layout::Layout(size_t entry_count)
       filter_offset(sizeof(Header) + entry_count * sizeof(Key)),
       index_offset(filter_offset + bucket_count * sizeof(uint64_t)),
       size(index_offset + (bucket_count + 1) * sizeof(uint32_t)) {
-  static_assert(std::has_unique_object_representations_v<Header>);
+  static_assert(std::has_unique_object_representations_v<Header> && sizeof(Header) % alignof(Key) == 0);
 }
 
 IndicatorSet::IndicatorSet(std::string image) : image_(std::move(image)) {
@@ -129,41 +132,89 @@ bool IndicatorSet::contains_key(const Key& key) const {
   return false;
 }
 
-void IndicatorSet::Builder::add_range(const AddressRange& range) {
+[[gnu::flatten]] void IndicatorSet::Builder::add_range(const AddressRange& range) {
   header_.has_prefix_length[range.is_ipv6 ? 1 : 0][range.prefix_bits] = 1;
-  keys_.push_back(compute_key(range));
+  add_key(compute_key(range));
 }
 
-void IndicatorSet::Builder::add_text(std::string_view text) {
+[[gnu::flatten]] void IndicatorSet::Builder::add_text(std::string_view text, bool is_normalized) {
   header_.has_wildcards |= text.starts_with('.') ? 1 : 0;
   TextBuffer buffer;
-  keys_.push_back(compute_key(normalize_text(remove_trailing_dot(text), buffer)));
+  text = remove_trailing_dot(text);
+  add_key(compute_key(is_normalized ? text : normalize_text(text, buffer)));
 }
 
-std::string IndicatorSet::Builder::create_image() && {
-  boost::sort::spreadsort::integer_sort(keys_.begin(), keys_.end(),
-                                        [](const Key& key, unsigned shift) { return key.high >> shift; });
-  keys_.erase(std::unique(keys_.begin(), keys_.end()), keys_.end());
-  if (keys_.size() > kMaxEntryCount) {
-    throw std::invalid_argument(fmt::format("the set has {} entries; the limit is {}", keys_.size(), kMaxEntryCount));
+size_t IndicatorSet::Builder::sort_partition(std::span<const Builder> builders, size_t partition, std::span<Key> keys) {
+  // The keys are uniform, so a counting sort with about two slots per key leaves few of them out of order.
+  const unsigned slot_bits = std::bit_width(keys.size() | 1U) + 1;
+  const auto get_slot = [&](const Key& key) { return key.high << kPartitionBits >> (64 - slot_bits); };
+  const auto visit_keys = [&](auto visitor) {
+    for (const Builder& builder : builders) {
+      std::ranges::for_each(builder.partitions_[partition], visitor);
+    }
+  };
+  std::vector<uint32_t> slot_starts(size_t{1} << slot_bits);
+  visit_keys([&](const Key& key) { ++slot_starts[get_slot(key)]; });
+  std::exclusive_scan(slot_starts.begin(), slot_starts.end(), slot_starts.begin(), 0U);
+  visit_keys([&](const Key& key) { keys[slot_starts[get_slot(key)]++] = key; });
+  auto end = keys.begin();
+  for (const Key key : keys) {
+    auto position = end;
+    while (position != keys.begin() && key < position[-1]) {
+      --position;
+    }
+    if (position == keys.begin() || position[-1] != key) {
+      for (auto moved = end++; moved != position; --moved) {
+        *moved = moved[-1];
+      }
+      *position = key;
+    }
   }
-  const Layout layout(keys_.size());
-  std::vector<uint64_t> filters(layout.bucket_count);
-  std::vector<uint32_t> indexes(layout.bucket_count + 1);
-  for (const Key& key : keys_) {
+  return end - keys.begin();
+}
+
+std::string IndicatorSet::Builder::create_image(std::span<const Builder> builders) {
+  Header header;
+  std::array<size_t, kPartitionCount + 1> starts{};
+  for (const Builder& builder : builders) {
+    header.has_wildcards |= builder.header_.has_wildcards;
+    for (size_t family = 0; family < header.has_prefix_length.size(); ++family) {
+      auto& flags = header.has_prefix_length[family];
+      std::ranges::transform(flags, builder.header_.has_prefix_length[family], flags.begin(), std::bit_or());
+    }
+    for (size_t partition = 0; partition < kPartitionCount; ++partition) {
+      starts[partition + 1] += builder.partitions_[partition].size();
+    }
+  }
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  std::string image(Layout(starts.back()).size, '\0');
+  const std::span keys = view_elements<Key>(image, sizeof header, starts.back());
+  std::array<size_t, kPartitionCount> distinct_counts{};
+  run_parallel_tasks(kPartitionCount, builders.size(), [&](size_t partition, size_t /*thread_index*/) {
+    distinct_counts[partition] =
+        sort_partition(builders, partition, keys.first(starts[partition + 1]).subspan(starts[partition]));
+  });
+  size_t entry_count = 0;
+  for (size_t partition = 0; partition < kPartitionCount; entry_count += distinct_counts[partition++]) {
+    std::memmove(keys.data() + entry_count, keys.data() + starts[partition], distinct_counts[partition] * sizeof(Key));
+  }
+  if (entry_count > kMaxEntryCount) {
+    throw std::invalid_argument(fmt::format("the set has {} entries; the limit is {}", entry_count, kMaxEntryCount));
+  }
+  const Layout layout(entry_count);
+  image.resize(layout.filter_offset);
+  image.resize(layout.size);
+  const std::span filters = view_elements<uint64_t>(image, layout.filter_offset, layout.bucket_count);
+  const std::span indexes = view_elements<uint32_t>(image, layout.index_offset, layout.bucket_count + 1);
+  for (const Key& key : view_elements<Key>(image, sizeof header, entry_count)) {
     const size_t bucket = layout.get_bucket(key);
     filters[bucket] |= compute_filter_bits(key);
     ++indexes[bucket + 1];
   }
   std::partial_sum(indexes.begin(), indexes.end(), indexes.begin());
-  std::ranges::copy(kMagic, header_.magic.begin());
-  header_.entry_count = keys_.size();
-  std::string image;
-  image.reserve(layout.size);
-  append_elements<Header>(image, {&header_, 1});
-  append_elements<Key>(image, keys_);
-  append_elements<uint64_t>(image, filters);
-  append_elements<uint32_t>(image, indexes);
+  std::ranges::copy(kMagic, header.magic.begin());
+  header.entry_count = entry_count;
+  std::memcpy(image.data(), &header, sizeof header);
   const uint64_t checksum = compute_checksum(image);
   std::memcpy(image.data() + offsetof(Header, checksum), &checksum, sizeof checksum);
   return image;

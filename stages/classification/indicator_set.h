@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <span>
 #include <string>
 #include <vector>
@@ -81,18 +82,27 @@ class IndicatorSet {
   std::array<std::vector<uint8_t>, 2> prefix_lengths_;
 };
 
+/// Collects one thread's entries.
 class IndicatorSet::Builder {
  public:
-  void reserve(size_t entry_count) { keys_.reserve(entry_count); }
   void add_range(const AddressRange& range);
-  /// `text` has at most kMaxTextBytes. With a leading dot, it stands for the names that end with it.
-  void add_text(std::string_view text);
-  /// Throws std::invalid_argument if more than kMaxEntryCount entries are distinct.
-  std::string create_image() &&;
+  /// `text` has at most kMaxTextBytes. With a leading dot, it stands for the names that end with it. With
+  /// `is_normalized`, it has no uppercase letter and no colon.
+  void add_text(std::string_view text, bool is_normalized);
+  /// Sorts with one thread per builder. Throws std::invalid_argument if more than kMaxEntryCount entries are distinct.
+  static std::string create_image(std::span<const Builder> builders);
 
  private:
+  /// The keys are partitioned by so many of their highest bits, so that each partition is sorted within the cache.
+  static constexpr unsigned kPartitionBits = 7;
+  static constexpr size_t kPartitionCount = 1U << kPartitionBits;
+
+  void add_key(const Key& key) { partitions_[key.high >> (64 - kPartitionBits)].push_back(key); }
+  /// `keys` has room for that partition of all builders. Returns the number of distinct ones, which are at its start.
+  static size_t sort_partition(std::span<const Builder> builders, size_t partition, std::span<Key> keys);
+
   Header header_;
-  std::vector<Key> keys_;
+  std::array<std::deque<Key>, kPartitionCount> partitions_;
 };
 
 }  // namespace eagerpipe

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -108,6 +109,47 @@ TEST(IndicatorSetTest, NamesTheLineThatIsNoIndicator) {
   }
   EXPECT_THAT(get_list_error("192.0.2.256"), HasSubstr("line 1:"));
   EXPECT_THAT(get_list_error({"a\0.\0b\0", 6}), HasSubstr("UTF-16"));
+}
+
+TEST(IndicatorSetTest, LongListHasEachEntryOnceAndNumbersItsInvalidLines) {
+  constexpr size_t kNameCount = 50'000;
+  std::string list = "indicator\r\n";
+  std::string reversed_list;
+  std::vector<std::string> expected_prefixes;
+  for (size_t index = 0; index < 2 * kNameCount; ++index) {
+    list += fmt::format("Host-{}.example\r\n", index % kNameCount);
+    reversed_list += index < kNameCount ? fmt::format("host-{}.example\r", kNameCount - 1 - index) : "";
+    // Such a line is a header only at the start of the file, and not at that of a block.
+    list += "word\r\n";
+    expected_prefixes.push_back(fmt::format("line {}:", 2 * index + 3));
+  }
+  std::vector<std::string> prefixes;
+  const IndicatorSet set(compile_indicator_list(list, [&](const std::string& description) {
+    prefixes.push_back(description.substr(0, description.find(' ', 5)));
+  }));
+  EXPECT_EQ(prefixes, expected_prefixes);
+  EXPECT_EQ(set.get_entry_count(), kNameCount);
+  EXPECT_TRUE(set.get_image() == compile_indicator_list(reversed_list));
+  for (size_t index = 0; index < 2 * kNameCount; ++index) {
+    ASSERT_EQ(set.contains_text(fmt::format("host-{}.example", index), false), index < kNameCount) << index;
+  }
+}
+
+TEST(IndicatorSetTest, ParsesIpv4AddressesAsInetPtonDoes) {
+  const std::array<std::string_view, 16> numbers{"",    "0",   "1",   "9",   "00",   "01", "10",   "99",
+                                                 "100", "255", "256", "999", "1000", "1a", "\xB1", "2.3"};
+  for (size_t index = 0; index < 1U << 16; ++index) {
+    const std::string text = fmt::format("{}.{}.{}.{}", numbers[index & 15], numbers[index >> 4 & 15],
+                                         numbers[index >> 8 & 15], numbers[index >> 12]);
+    std::array<uint8_t, 4> address{};
+    const bool is_valid = inet_pton(AF_INET, text.c_str(), address.data()) == 1;
+    ASSERT_TRUE(AddressRange::parse(text) ==
+                (is_valid ? std::optional(AddressRange::from_address(address)) : std::nullopt))
+        << text;
+  }
+  for (const std::string_view text : {"100.100.1", "100.100.100.", "1.2.3:4", "1.2.3.4 ", "1.2.3.4/", "1.2.3.4/33"}) {
+    EXPECT_FALSE(AddressRange::parse(text).has_value()) << text;
+  }
 }
 
 TEST(IndicatorSetTest, RefusesADamagedImage) {

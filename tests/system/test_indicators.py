@@ -79,6 +79,23 @@ def test_analyze_finds_what_a_list_in_a_rule_finds(capture: Path, tmp_path: Path
     assert result.returncode == ExitCode.USAGE
 
 
+def test_analyze_gives_every_lane_a_list_from_a_pipe(capture: Path, tmp_path: Path) -> None:
+    events = parse_lines(run_eagerpipe("analyze", capture).stdout)
+    names = {event["dns"]["rrname"] for event in events if event["event_type"] == "dns"}
+    options = ("--config", write_pipeline(tmp_path / "pipeline.toml"), "--indicators", "c2=/dev/stdin")
+    for lane_count in (1, 4):
+        result = run_eagerpipe("analyze", *options, "--lanes", lane_count, capture, input="\n".join(names))
+        assert set(list_matches(parse_lines(result.stdout))) == names
+
+
+def test_analyze_prints_no_result_with_an_invalid_list(capture: Path, tmp_path: Path) -> None:
+    (tmp_path / "feed.txt").write_text("bad.example\n" * 100_000 + "bad[.]example\n")
+    options = ("--config", write_pipeline(tmp_path / "pipeline.toml"), "--indicators", f"c2={tmp_path / 'feed.txt'}")
+    result = run_eagerpipe("analyze", *options, "--chunk-bytes", 1000, capture, check=False)
+    assert (result.returncode, result.stdout) == (ExitCode.BAD_CONFIGURATION, "")
+    assert "line 100001:" in result.stderr
+
+
 def test_each_tenant_has_its_own_sets(cluster: Cluster, tmp_path: Path) -> None:
     load_set(cluster, HASHES[:1], "--all-tenants")
     load_set(cluster, HASHES[1:2], "--tenant", "acme")
