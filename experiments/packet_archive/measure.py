@@ -6,6 +6,7 @@ docs/performance.md has the results.
 """
 
 import json
+import mmap
 import os
 import random
 import shutil
@@ -65,6 +66,19 @@ def time_command(command: list[Any]) -> float:
     return time.monotonic() - start_time
 
 
+def measure_disk_rate(paths: list[Path]) -> float:
+    """Returns the bytes per second of direct reads of 16 MiB."""
+    buffer = mmap.mmap(-1, 16 << 20, mmap.MAP_PRIVATE)
+    buffer.madvise(mmap.MADV_HUGEPAGE)
+    start_time = time.monotonic()
+    for path in paths:
+        descriptor = os.open(path, os.O_RDONLY | os.O_DIRECT)
+        while os.readv(descriptor, [buffer]) == len(buffer):
+            pass
+        os.close(descriptor)
+    return sum(path.stat().st_size for path in paths) / (time.monotonic() - start_time)
+
+
 def fill_archive() -> None:
     (DIRECTORY / "cluster.toml").write_text(CONFIG)
     run_program("up", "--detach", "--config", DIRECTORY / "cluster.toml")
@@ -87,10 +101,21 @@ def measure_archive() -> dict[str, Any]:
     segments = [path for path in list_files() if path.name.startswith("packets-")]
     index_bytes = sum(path.stat().st_size for path in list_files() if path.name.startswith(("index-", "journal-")))
     print(f"{len(segments)} segments of {sum(path.stat().st_size for path in segments)} bytes; index {index_bytes}")
-    sample = segments[:64]
-    disk_s = sum(time_command(["dd", f"if={path}", "bs=16M", "iflag=direct"]) for path in sample)
-    print(f"disk: {sum(path.stat().st_size for path in sample) / disk_s / 1e6:.0f} MB/s")
-    print(f"bulk read: {BYTE_COUNT / time_query() / 1e6:.0f} MB/s", flush=True)
+    longest = max(
+        (event for event in events if event["event_type"] == "flow"),
+        key=lambda event: event["flow"]["last_offset"] - event["flow"]["first_offset"],
+    )
+    counters = longest["flow"]
+    # An alert has no offsets.
+    alert = longest | {"event_type": "alert", "flow": {key: counters[key] for key in ("start", "end")}}
+    print(
+        f"a flow of {(counters['bytes_toserver'] + counters['bytes_toclient']) / 1e6:.0f} MB",
+        f"within {(counters['last_offset'] - counters['first_offset']) / 1e9:.1f} GB:",
+        f"{time_query('--events', '-', input=json.dumps(alert).encode()):.2f} s",
+    )
+    for _ in range(3 if BYTE_COUNT < 10e9 else 1):
+        print(f"disk: {measure_disk_rate(segments) / 1e6:.0f} MB/s", end="; ")
+        print(f"bulk read: {BYTE_COUNT / time_query() / 1e6:.0f} MB/s", flush=True)
     flow: dict[str, Any] = flows[QUERY_COUNT - 1]
     return flow
 

@@ -19,9 +19,67 @@ namespace eagerpipe {
 namespace {
 
 /// One thread verifies checksums while the others wait for the device.
-constexpr size_t kReaderThreadCount = 3;
+constexpr size_t kReaderThreadCount = 4;
 /// A query yields the processor to the shards.
 constexpr int kReaderNiceValue = 10;
+
+constexpr uint64_t kPageBytes = 4096;
+/// The page cache costs a core-second per GB, but it reads many small ranges at once.
+constexpr uint64_t kMinDirectReadBytes = 256U << 10;
+constexpr uint64_t kMaxDirectReadBytes = 8U << 20;
+
+/// Reads that only record headers and padding separate, and the whole pages that have them.
+struct JoinedRead {
+  std::span<const FileRead> reads;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  /// The last page may exceed the file.
+  uint64_t needed_bytes = 0;
+};
+
+std::vector<JoinedRead> join_reads(std::span<const FileRead> reads) {
+  constexpr uint64_t kMaxGapBytes = 4 * kPageBytes;
+  std::vector<JoinedRead> joined;
+  while (!reads.empty()) {
+    const uint64_t start = reads.front().offset / kPageBytes * kPageBytes;
+    uint64_t end = reads.front().offset;
+    size_t count = 0;
+    for (; count < reads.size() && reads[count].offset <= end + kMaxGapBytes; ++count) {
+      end = std::max(end, reads[count].offset + reads[count].destination.size());
+    }
+    joined.push_back(
+        {reads.first(count), start, (end - start + kPageBytes - 1) / kPageBytes * kPageBytes, end - start});
+    reads = reads.subspan(count);
+  }
+  return joined;
+}
+
+/// Returns false at any failure, such as a file system without O_DIRECT. An ordinary read then names a real error.
+bool try_direct_read(const FileDescriptor& file, const JoinedRead& joined) {
+  struct alignas(kPageBytes) Page {
+    std::array<uint8_t, kPageBytes> bytes;
+  };
+  if (joined.size > kMaxDirectReadBytes || fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
+    return false;
+  }
+  const auto pages = std::make_unique_for_overwrite<Page[]>(joined.size / kPageBytes);  // NOLINT(*-avoid-c-arrays)
+  const ssize_t size = pread(file.get(), pages.get(), joined.size, static_cast<off_t>(joined.offset));
+  if (fcntl(file.get(), F_SETFL, 0) != 0 || std::cmp_less(size, joined.needed_bytes)) {
+    return false;
+  }
+  for (const auto& [offset, destination] : joined.reads) {
+    std::copy_n(reinterpret_cast<const uint8_t*>(pages.get()) + (offset - joined.offset), destination.size(),
+                destination.data());
+  }
+  return true;
+}
+
+void advise_ranges(const FileDescriptor& file, const std::vector<JoinedRead>& reads, int advice) {
+  for (const JoinedRead& joined : reads) {
+    posix_fadvise(file.get(), static_cast<off_t>(joined.offset), static_cast<off_t>(std::max(joined.size, kPageBytes)),
+                  advice);
+  }
+}
 
 class ArchiveDirectory final : public ArchiveFiles {
  public:
@@ -56,16 +114,24 @@ class ArchiveDirectory final : public ArchiveFiles {
   void read(const std::string& name, std::span<const FileRead> reads) override {
     const FileDescriptor file(open((directory_ / name).c_str(), O_RDONLY | O_CLOEXEC));
     check(file.is_valid(), "open", name);
+    std::vector<JoinedRead> cached_reads;
+    for (const JoinedRead& joined : join_reads(reads)) {
+      if (joined.size < kMinDirectReadBytes || !try_direct_read(file, joined)) {
+        cached_reads.push_back(joined);
+      }
+    }
     // The ranges are known, so the kernel need not guess. A direct write to cached pages would wait for their removal.
     posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
-    advise_ranges(file, reads, POSIX_FADV_WILLNEED);
-    for (const auto& [offset, destination] : reads) {
-      errno = ENODATA;
-      check(std::cmp_equal(pread(file.get(), destination.data(), destination.size(), static_cast<off_t>(offset)),
-                           destination.size()),
-            "read", name);
+    advise_ranges(file, cached_reads, POSIX_FADV_WILLNEED);
+    for (const JoinedRead& joined : cached_reads) {
+      for (const auto& [offset, destination] : joined.reads) {
+        errno = ENODATA;
+        check(std::cmp_equal(pread(file.get(), destination.data(), destination.size(), static_cast<off_t>(offset)),
+                             destination.size()),
+              "read", name);
+      }
     }
-    advise_ranges(file, reads, POSIX_FADV_DONTNEED);
+    advise_ranges(file, cached_reads, POSIX_FADV_DONTNEED);
   }
 
   void write(const std::string& name, uint64_t offset, ByteView bytes) override {
@@ -117,21 +183,6 @@ class ArchiveDirectory final : public ArchiveFiles {
   }
 
  private:
-  /// Joins the ranges that only record headers and padding separate, and extends them to whole pages.
-  static void advise_ranges(const FileDescriptor& file, std::span<const FileRead> reads, int advice) {
-    constexpr uint64_t kPageBytes = 4096;
-    constexpr uint64_t kMaxGapBytes = 4 * kPageBytes;
-    for (size_t index = 0; index < reads.size();) {
-      const uint64_t start = reads[index].offset / kPageBytes * kPageBytes;
-      uint64_t end = reads[index].offset;
-      for (; index < reads.size() && reads[index].offset <= end + kMaxGapBytes; ++index) {
-        end = std::max(end, reads[index].offset + reads[index].destination.size());
-      }
-      posix_fadvise(file.get(), static_cast<off_t>(start),
-                    static_cast<off_t>((end - start + kPageBytes) / kPageBytes * kPageBytes), advice);
-    }
-  }
-
   void check(bool is_successful, std::string_view action, const std::string& name) const {
     if (!is_successful) {
       check_file_operation(false, action, directory_ / name);

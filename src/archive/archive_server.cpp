@@ -12,7 +12,7 @@ namespace eagerpipe {
 namespace {
 
 /// These bound the memory of the requests that are being answered or sent. Further ones wait.
-constexpr size_t kMaxLinkRequestCount = 4;
+constexpr size_t kMaxLinkRequestCount = 8;
 constexpr size_t kMaxTenantRequestCount = 16;
 constexpr size_t kMaxTenantRequestBytes = 96U << 10;
 /// StoreChunks with one chunk of the largest size.
@@ -221,7 +221,8 @@ class ArchiveServer::Session final : public std::enable_shared_from_this<Session
   void filter_chunks(FilterChunks request, int64_t time_s) {
     std::string line = admit_read(request.read, FilterChunks::kMaxBytes);
     require_valid(request.selection.hosts.size() <= PacketSelection::kMaxHostCount &&
-                      request.selection.programs.size() <= PacketSelection::kMaxProgramCount,
+                      request.selection.programs.size() <= PacketSelection::kMaxProgramCount &&
+                      request.selection.flow_hashes.size() <= ListChunks::kMaxFlowCount,
                   "FilterChunks");
     const auto filter = [request = std::move(request), line = std::move(line), time_s](const ArchiveStore& store) {
       spdlog::info("{}", line);

@@ -12,10 +12,13 @@
 namespace eagerpipe {
 namespace {
 
-/// The journal is in memory too, where it takes about three times as much.
+/// The journal is in memory too, where it takes about twice as much.
 constexpr uint64_t kMaxJournalBytes = 8U << 20;
 /// A journal covers at most this fraction of each limit, which bounds the index of chunks that have expired.
 constexpr int64_t kMinIndexFileCount = 8;
+/// The creation and the removal of an index file visit every stream, so payloads end a journal only after so many
+/// chunks.
+constexpr size_t kMinChunksPerStream = 4;
 /// Each shard leaves this much of the file system free, beyond what its log may need.
 constexpr uint64_t kMinFreeBytes = 2 * kMaxSegmentBytes;
 
@@ -119,6 +122,7 @@ void ArchiveStore::add_batch(Batch batch, int64_t time_s) {
   const LogPosition first_position =
       is_first_batch && find_salt(indexed.position) == indexed.salt ? indexed.position : 0;
   JournalBlock block{{batch.reported_position, find_salt(batch.reported_position)}};
+  block.chunks.reserve(batch.entries.size());
   for (const auto& [entry, is_committed] : batch.entries) {
     if (auto chunk =
             entry.record_position < first_position ? std::nullopt : convert_entry(entry, is_committed, time_s)) {
@@ -130,7 +134,7 @@ void ArchiveStore::add_batch(Batch batch, int64_t time_s) {
   }
   // Without the listing, a write could replace a file.
   if (is_loaded_) {
-    try_change([&] { add_chunks(std::move(block), time_s); });
+    try_change([&] { add_chunks(block, time_s); });
     try_change([&] { enforce_limits(time_s); });
   }
   publish_status();
@@ -158,25 +162,25 @@ std::optional<StreamChunk> ArchiveStore::convert_entry(const Entry& entry, bool 
   return chunk;
 }
 
-void ArchiveStore::add_chunks(JournalBlock block, int64_t time_s) {
+void ArchiveStore::add_chunks(const JournalBlock& block, int64_t time_s) {
   if (index_.get_journal().size > 2 * kMaxJournalBytes && !status_.error.empty()) {
     index_.discard_journal();
   }
-  const bool has_chunks = !block.chunks.empty();
-  index_.add_chunks(std::move(block));
+  index_.add_chunks(block);
   if (is_journal_full(time_s)) {
     index_.seal_journal();
   }
-  if (has_chunks) {
+  if (!block.chunks.empty()) {
     status_.error.clear();
   }
 }
 
 bool ArchiveStore::is_journal_full(int64_t time_s) const {
   const ChunkIndex::IndexFile& journal = index_.get_journal();
+  const bool is_amortized = index_.get_journal_chunk_count() >= kMinChunksPerStream * index_.get_stream_count();
+  const uint64_t covered_bytes = journal.size + (is_amortized ? index_.get_journal_payload_bytes() : 0);
   return journal.size > 0 &&
-         (journal.size >= kMaxJournalBytes ||
-          index_.get_journal_payload_bytes() + journal.size >= limits_.max_bytes / kMinIndexFileCount ||
+         (journal.size >= kMaxJournalBytes || covered_bytes >= limits_.max_bytes / kMinIndexFileCount ||
           (limits_.retention_s > 0 && journal.first_time_s < time_s - limits_.retention_s / kMinIndexFileCount));
 }
 
@@ -225,7 +229,7 @@ void ArchiveStore::store_chunks(const StoreChunks& request, uint64_t segment_id,
   if (!file.empty()) {
     ring_.import_segment(segment_id, file);
   }
-  add_chunks(std::move(block), time_s);
+  add_chunks(block, time_s);
   enforce_limits(time_s);
   publish_status();
 }

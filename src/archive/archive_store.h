@@ -76,7 +76,7 @@ class ArchiveStore {
   void try_change(absl::FunctionRef<void()> change);
   void load_files();
   std::optional<StreamChunk> convert_entry(const Entry& entry, bool is_committed, int64_t time_s) const;
-  void add_chunks(JournalBlock block, int64_t time_s);
+  void add_chunks(const JournalBlock& block, int64_t time_s);
   bool is_journal_full(int64_t time_s) const;
   bool is_over_limit() const;
   bool is_expired(int64_t stored_time_s, int64_t time_s) const {

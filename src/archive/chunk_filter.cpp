@@ -4,6 +4,8 @@
 
 #include <pcap/pcap.h>
 
+#include "archive/flow_filter.h"
+#include "archive/time_sampler.h"
 #include "base/error.h"
 #include "stages/reassembly/capture_reader.h"
 
@@ -74,7 +76,8 @@ bool is_bounded_program(ByteView program) {
          initializes_memory(instructions);
 }
 
-ChunkFilter::ChunkFilter(const PacketSelection& selection) : hosts_(selection.hosts) {
+ChunkFilter::ChunkFilter(const PacketSelection& selection)
+    : hosts_(selection.hosts), flow_hashes_(selection.flow_hashes.begin(), selection.flow_hashes.end()) {
   for (const auto& [link_type, program] : selection.programs) {
     if (!is_bounded_program(program)) {
       throw Error(ExitCode::kBadInput, "a filter program is invalid, too long, or has a loop");
@@ -89,7 +92,14 @@ bool ChunkFilter::may_match(const CapturedPacket& packet) const {
   const auto program = programs_.find(packet.link_type);
   return (program == programs_.end() || bpf_filter(program->second.data(), packet.bytes.data(), packet.wire_bytes,
                                                    static_cast<uint32_t>(packet.bytes.size())) != 0) &&
-         hosts_.may_match(packet);
+         hosts_.may_match(packet) && (flow_hashes_.empty() || may_be_in_flows(packet));
+}
+
+bool ChunkFilter::may_be_in_flows(const CapturedPacket& packet) const {
+  bool is_selected = false;
+  const RecordKind kind = visit_innermost_packets(
+      packet, [&](const DecodedPacket& decoded) { is_selected |= flow_hashes_.contains(hash_endpoints(decoded)); });
+  return is_selected || kind != RecordKind::kWhole;
 }
 
 FilteredChunk ChunkFilter::filter_chunk(const ChunkDescriptor& descriptor, ByteView payload) const {
@@ -111,16 +121,19 @@ std::optional<FilteredChunk> ChunkFilter::select_packets(const ChunkDescriptor& 
   reader.skip_to(summary.aligned_offset);
   FilteredChunk chunk{PayloadState::kPresent, Bytes(payload.begin(), payload.begin() + head_bytes), true};
   ByteView input = payload.subspan(head_bytes);
+  TimeSampler time_sampler;
   for (CaptureReader::Item item; reader.read_item(input, CaptureReader::InputState::kPaused, item);) {
     const bool is_packet = item.outcome == CaptureParser::Outcome::kPacket;
     const CapturedPacket& packet = item.packet;
     if (!item.outcome || !item.damage.empty()) {
       return std::nullopt;
     }
-    if (is_packet && may_match(packet)) {
-      chunk.packets.push_back({item.offset, packet.time_ns, static_cast<uint32_t>(packet.bytes.size()),
-                               packet.wire_bytes, packet.link_type, packet.fcs_bytes});
-      append_bytes(chunk.packet_bytes, packet.bytes);
+    const bool is_match = is_packet && may_match(packet);
+    if (is_packet && !flow_hashes_.empty() ? time_sampler.sample_time(packet.time_ns, is_match) : is_match) {
+      const ByteView bytes = is_match ? packet.bytes : ByteView();
+      chunk.packets.push_back({item.offset, packet.time_ns, static_cast<uint32_t>(bytes.size()), packet.wire_bytes,
+                               packet.link_type, packet.fcs_bytes});
+      append_bytes(chunk.packet_bytes, bytes);
     }
   }
   if (reader.get_offset() != end_offset || tail_offset < summary.aligned_offset) {

@@ -3,6 +3,8 @@
 #include <map>
 #include <vector>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "archive/host_matcher.h"
 #include "protocol/archive_messages.h"
 
@@ -24,10 +26,12 @@ class ChunkFilter {
 
  private:
   bool may_match(const CapturedPacket& packet) const;
+  bool may_be_in_flows(const CapturedPacket& packet) const;
   /// Returns nothing unless the chunk's label proves that it is read as in the whole stream.
   std::optional<FilteredChunk> select_packets(const ChunkDescriptor& descriptor, ByteView payload) const;
 
   HostMatcher hosts_;
+  absl::flat_hash_set<uint64_t> flow_hashes_;
   std::map<uint16_t, std::vector<bpf_insn>> programs_;
 };
 

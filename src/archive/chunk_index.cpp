@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <absl/hash/hash.h>
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
@@ -28,10 +29,6 @@ uint64_t parse_file_number(const std::string& name) {
   return std::strtoull(name.c_str() + name.rfind('-') + 1, nullptr, 10);
 }
 
-const ChunkIdentity& get_identity(const ChunkRecord& record) {
-  return record.descriptor.identity;
-}
-
 /// Joins each span to the previous one if they touch and the result stays selective.
 void append_span(std::vector<ChunkSpan>& spans, const ChunkSpan& span, bool is_summary) {
   if (!spans.empty() && (is_summary || (span.first_sequence == spans.back().end_sequence &&
@@ -43,6 +40,40 @@ void append_span(std::vector<ChunkSpan>& spans, const ChunkSpan& span, bool is_s
 }
 
 }  // namespace
+
+size_t ChunkIndex::KeyFunctions::operator()(const StreamKey* key) const {
+  return absl::HashOf(key->tenant, key->name, key->generation, key->lane);
+}
+
+ChunkIndex::Stream& ChunkIndex::find_or_add_stream(const StreamKey& key) {
+  if (const auto found = stream_pointers_.find(&key); found != stream_pointers_.end()) {
+    return *found->second;
+  }
+  auto& [stored_key, stream] = *streams_.try_emplace(key).first;
+  stream_pointers_[&stored_key] = &stream;
+  return stream;
+}
+
+ChunkIndex::StreamMap::iterator ChunkIndex::erase_stream(StreamMap::iterator stream) {
+  stream_pointers_.erase(&stream->first);
+  return streams_.erase(stream);
+}
+
+std::vector<std::pair<IndexRun, size_t>> ChunkIndex::split_into_runs(const std::vector<JournalRecord>& records) {
+  std::vector<std::pair<IndexRun, size_t>> runs;
+  for (size_t index = 0, first_index = 0; index < records.size(); ++index) {
+    const JournalRecord& record = records[index];
+    if (runs.empty() || index - first_index == IndexRun::kMaxChunkCount ||
+        record.identity.sequence > runs.back().first.span.end_sequence ||
+        record.is_committed != runs.back().first.is_committed) {
+      runs.emplace_back(IndexRun{.is_committed = record.is_committed}, 0);
+      first_index = index;
+    }
+    runs.back().first.span.extend(record.span);
+    runs.back().second = index + 1;
+  }
+  return runs;
+}
 
 void ChunkIndex::load(const std::vector<ArchiveFileStatus>& files) {
   std::map<uint64_t, ArchiveFileStatus> indexes;
@@ -65,7 +96,7 @@ void ChunkIndex::load(const std::vector<ArchiveFileStatus>& files) {
         const auto expired = decode_block<std::vector<ExpiredStream>>(files_.read_range(file.name, 0, file.size));
         const std::lock_guard lock(mutex_);
         for (const auto& [stream, span, time_s] : expired) {
-          streams_[stream] = {.expired = span, .expiry_time_s = time_s};
+          find_or_add_stream(stream) = {.expired = span, .expiry_time_s = time_s};
         }
       });
     }
@@ -105,21 +136,20 @@ void ChunkIndex::load_journal(const ArchiveFileStatus& file) {
   const Bytes bytes = files_.read_range(file.name, 0, file.size);
   ByteView rest = bytes;
   while (const std::optional<ByteView> body = take_block(rest)) {
-    auto block = decode<JournalBlock>(*body);
+    const auto block = decode<JournalBlock>(*body);
     indexed_position_ = block.indexed_position;
-    insert_chunks(std::move(block.chunks));
+    insert_chunks(block);
   }
   // The next block replaces a torn one.
   journal_.size = bytes.size() - rest.size();
 }
 
-void ChunkIndex::add_chunks(JournalBlock block) {
+void ChunkIndex::add_chunks(const JournalBlock& block) {
   indexed_position_ = block.indexed_position;
   const uint64_t written_bytes = journal_.size - unwritten_blocks_.size();
   if (!block.chunks.empty()) {
-    append_block(unwritten_blocks_, encode(block));
+    append_block(unwritten_blocks_, insert_chunks(block));
     journal_.size = written_bytes + unwritten_blocks_.size();
-    insert_chunks(std::move(block.chunks));
   }
   if (!unwritten_blocks_.empty()) {
     files_.write(format_journal_name(journal_number_), written_bytes, unwritten_blocks_);
@@ -127,10 +157,13 @@ void ChunkIndex::add_chunks(JournalBlock block) {
   }
 }
 
-void ChunkIndex::insert_chunks(std::vector<StreamChunk> chunks) {
+Bytes ChunkIndex::insert_chunks(const JournalBlock& block) {
+  Bytes body;
+  ByteWriter writer(body);
+  writer(block.indexed_position, static_cast<uint32_t>(block.chunks.size()));
+  journal_chunk_count_ += block.chunks.size();
   const std::lock_guard lock(mutex_);
-  for (StreamChunk& chunk : chunks) {
-    ChunkRecord& record = chunk.record;
+  for (const auto& [key, record] : block.chunks) {
     journal_.first_time_s = std::min(journal_.first_time_s, record.descriptor.stored_time_s);
     journal_.last_time_s = std::max(journal_.last_time_s, record.descriptor.stored_time_s);
     for (const ArchivedExtent& extent : record.extents) {
@@ -141,25 +174,37 @@ void ChunkIndex::insert_chunks(std::vector<StreamChunk> chunks) {
         ++reference_counts_[extent.segment_id];
       }
     }
-    std::vector<ChunkRecord>& records = streams_[std::move(chunk.stream)].journal_records;
-    const auto position = std::ranges::upper_bound(records, get_identity(record), {}, get_identity);
-    records.insert(position, std::move(record));
+    writer(key);
+    const size_t record_offset = body.size();
+    writer(record);
+    const ByteView encoding = ByteView(body).subspan(record_offset);
+    const ChunkDescriptor& chunk = record.descriptor;
+    std::vector<JournalRecord>& records = find_or_add_stream(key).journal_records;
+    const bool is_newest = records.empty() || records.back().identity <= chunk.identity;
+    records.insert(
+        is_newest ? records.end() : std::ranges::upper_bound(records, chunk.identity, {}, &JournalRecord::identity),
+        {chunk.identity, ChunkSpan::from_chunk(chunk), chunk.is_committed,
+         static_cast<uint32_t>(encoded_records_.size()), static_cast<uint32_t>(encoding.size())});
+    append_bytes(encoded_records_, encoding);
   }
+  return body;
 }
 
 void ChunkIndex::seal_journal() {
   IndexDirectory directory{indexed_position_, journal_.first_time_s, journal_.last_time_s, journal_.segment_ids};
   Bytes file;
+  file.reserve(2 * journal_.size);
+  Bytes body;
   for (const auto& [key, stream] : streams_) {
     size_t index = 0;
     for (auto [run, end_index] : split_into_runs(stream.journal_records)) {
       if (index == 0) {
         directory.streams.push_back({key});
       }
-      Bytes body;
-      ByteWriter writer(body);
-      for (writer(static_cast<uint32_t>(end_index - index)); index < end_index; ++index) {
-        writer(stream.journal_records[index]);
+      body.clear();
+      append_bytes(body, view_object(static_cast<uint32_t>(end_index - index)));
+      for (; index < end_index; ++index) {
+        append_bytes(body, get_encoding(stream.journal_records[index]));
       }
       run.block_offset = file.size();
       append_block(file, body);
@@ -188,8 +233,11 @@ void ChunkIndex::discard_journal() {
 
 void ChunkIndex::clear_journal() {
   for (auto& [key, stream] : streams_) {
-    stream.journal_records = std::vector<ChunkRecord>();
+    // A stream that is still active keeps its capacity.
+    stream.journal_records.empty() ? stream.journal_records.shrink_to_fit() : stream.journal_records.clear();
   }
+  encoded_records_.clear();
+  journal_chunk_count_ = 0;
   release_segments(std::exchange(journal_, {}).segment_ids);
   journal_payload_bytes_ = 0;
   unwritten_blocks_ = {};
@@ -198,11 +246,11 @@ void ChunkIndex::clear_journal() {
 
 void ChunkIndex::insert_directory(uint64_t number, uint64_t file_bytes, IndexDirectory directory) {
   std::vector<std::string> tenants;
-  for (auto& [key, runs] : directory.streams) {
+  for (const auto& [key, runs] : directory.streams) {
     if (tenants.empty() || tenants.back() != key.tenant) {
       tenants.push_back(key.tenant);
     }
-    Stream& stream = streams_[std::move(key)];
+    Stream& stream = find_or_add_stream(key);
     for (const IndexRun& run : runs) {
       stream.runs.emplace_back(number, run);
     }
@@ -265,9 +313,9 @@ void ChunkIndex::visit_file_chunks(uint64_t number,
   const Bytes file =
       is_journal ? Bytes() : files_.read_range(format_index_name(number), 0, index_files_.at(number).size);
   for (const auto& [key, stream] : streams_) {
-    for (const ChunkRecord& record :
+    for (const JournalRecord& record :
          std::span(stream.journal_records).first(is_journal ? stream.journal_records.size() : 0)) {
-      visitor(key, record);
+      visitor(key, decode<ChunkRecord>(get_encoding(record)));
     }
     for (const auto& [file_number, run] : std::ranges::equal_range(stream.runs, number, {}, &NumberedRun::first)) {
       ByteView block = ByteView(file).subspan(run.block_offset, run.block_bytes);
@@ -294,7 +342,7 @@ void ChunkIndex::remove_tenants(uint64_t number, int64_t time_s,
   for (const auto& [key, runs] : removed_streams) {
     const Removal removal = choose_removal(key.tenant);
     const std::lock_guard lock(mutex_);
-    Stream& stream = streams_[key];
+    Stream& stream = find_or_add_stream(key);
     for (const IndexRun& run : runs) {
       std::fill_n(&file.at(run.block_offset), run.block_bytes, 0);
       stream.expired.extend(run.is_committed && removal == Removal::kExpire ? run.span : ChunkSpan{});
@@ -302,7 +350,7 @@ void ChunkIndex::remove_tenants(uint64_t number, int64_t time_s,
     stream.expiry_time_s = time_s;
     std::erase_if(stream.runs, [number](const NumberedRun& run) { return run.first == number; });
     if (removal == Removal::kForget && stream.runs.empty() && stream.journal_records.empty()) {
-      streams_.erase(key);
+      erase_stream(streams_.find(key));
     }
   }
   append_block(file, encode(directory));
@@ -317,9 +365,11 @@ void ChunkIndex::remove_tenants(uint64_t number, int64_t time_s,
 void ChunkIndex::forget_expired_streams(absl::FunctionRef<bool(const std::string&)> is_forgotten) {
   {
     const std::lock_guard lock(mutex_);
-    std::erase_if(streams_, [&](const auto& entry) {
-      return entry.second.runs.empty() && entry.second.journal_records.empty() && is_forgotten(entry.first.tenant);
-    });
+    for (auto entry = streams_.begin(); entry != streams_.end();) {
+      const auto& [key, stream] = *entry;
+      const bool is_erased = stream.runs.empty() && stream.journal_records.empty() && is_forgotten(key.tenant);
+      entry = is_erased ? erase_stream(entry) : std::next(entry);
+    }
   }
   write_expired_streams();
 }
@@ -339,7 +389,7 @@ void ChunkIndex::write_expired_streams() {
       expired.push_back({key, streams_.at(key).expired, time_s});
     } else {
       const std::lock_guard lock(mutex_);
-      streams_.erase(key);
+      erase_stream(streams_.find(key));
     }
   }
   Bytes file;
@@ -386,9 +436,12 @@ void ChunkIndex::visit_chunks(const StreamKey& stream, uint64_t first_sequence, 
     if (found == streams_.end()) {
       return;
     }
-    const std::vector<ChunkRecord>& journal_records = found->second.journal_records;
-    records.assign(std::ranges::lower_bound(journal_records, ChunkIdentity{first_sequence}, {}, get_identity),
-                   std::ranges::lower_bound(journal_records, ChunkIdentity{end_sequence}, {}, get_identity));
+    const std::vector<JournalRecord>& journal_records = found->second.journal_records;
+    for (auto record =
+             std::ranges::lower_bound(journal_records, ChunkIdentity{first_sequence}, {}, &JournalRecord::identity);
+         record != journal_records.end() && record->identity.sequence < end_sequence; ++record) {
+      records.push_back(decode<ChunkRecord>(get_encoding(*record)));
+    }
     std::ranges::copy_if(found->second.runs, std::back_inserter(runs), [&](const auto& run) {
       return run.second.span.first_sequence < end_sequence && run.second.span.end_sequence > first_sequence;
     });
@@ -397,7 +450,8 @@ void ChunkIndex::visit_chunks(const StreamKey& stream, uint64_t first_sequence, 
     try {
       for (ChunkRecord& record : decode_block<std::vector<ChunkRecord>>(
                files_.read_range(format_index_name(number), run.block_offset, run.block_bytes))) {
-        if (get_identity(record).sequence >= first_sequence && get_identity(record).sequence < end_sequence) {
+        if (const uint64_t sequence = record.descriptor.identity.sequence;
+            sequence >= first_sequence && sequence < end_sequence) {
           records.push_back(std::move(record));
         }
       }

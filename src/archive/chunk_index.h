@@ -36,10 +36,12 @@ class ChunkIndex {
   const IndexedPosition& get_indexed_position() const { return indexed_position_; }
 
   /// Queries see the chunks at once. If the write throws Error, the next call repeats it.
-  void add_chunks(JournalBlock block);
+  void add_chunks(const JournalBlock& block);
   /// The journal has the chunks that no index file has.
   const IndexFile& get_journal() const { return journal_; }
   uint64_t get_journal_payload_bytes() const { return journal_payload_bytes_; }
+  size_t get_journal_chunk_count() const { return journal_chunk_count_; }
+  size_t get_stream_count() const { return streams_.size(); }
   /// Replaces the journal by an index file. Throws Error.
   void seal_journal();
   bool has_unwritten_blocks() const { return !unwritten_blocks_.empty(); }
@@ -71,20 +73,48 @@ class ChunkIndex {
   /// With the number of its index file.
   using NumberedRun = std::pair<uint64_t, IndexRun>;
 
+  /// It owns no memory, so that a journal's records cost no allocations.
+  struct JournalRecord {
+    ChunkIdentity identity;
+    ChunkSpan span;
+    bool is_committed = false;
+    /// The encoded ChunkRecord's position in `encoded_records_`.
+    uint32_t offset = 0;
+    uint32_t byte_count = 0;
+  };
+
   struct Stream {
     /// In order of their files.
     std::vector<NumberedRun> runs;
     /// In order of their identities.
-    std::vector<ChunkRecord> journal_records;
+    std::vector<JournalRecord> journal_records;
     ChunkSpan expired;
     int64_t expiry_time_s = 0;
   };
+
+  using StreamMap = std::map<StreamKey, Stream>;
+
+  /// Hashes and compares the keys of a StreamMap by their values.
+  struct KeyFunctions {
+    size_t operator()(const StreamKey* key) const;
+    bool operator()(const StreamKey* left, const StreamKey* right) const { return *left == *right; }
+  };
+
+  /// Divides `records` into runs. Returns each run's span and its end index.
+  static std::vector<std::pair<IndexRun, size_t>> split_into_runs(const std::vector<JournalRecord>& records);
+  ByteView get_encoding(const JournalRecord& record) const {
+    return ByteView(encoded_records_).subspan(record.offset, record.byte_count);
+  }
+  /// For these two, the caller holds the mutex.
+  Stream& find_or_add_stream(const StreamKey& key);
+  StreamMap::iterator erase_stream(StreamMap::iterator stream);
 
   void load_index_file(uint64_t number, const ArchiveFileStatus& file);
   void load_journal(const ArchiveFileStatus& file);
   /// Returns the directory and its offset.
   std::pair<IndexDirectory, uint64_t> read_directory(uint64_t number, uint64_t file_bytes) const;
-  void insert_chunks(std::vector<StreamChunk> chunks);
+  /// Returns the encoding of `block`.
+  Bytes insert_chunks(const JournalBlock& block);
   /// The caller holds the mutex.
   void insert_directory(uint64_t number, uint64_t file_bytes, IndexDirectory directory);
   /// The caller holds the mutex.
@@ -94,9 +124,12 @@ class ChunkIndex {
   void replace_file(const std::string& name, ByteView bytes);
 
   ArchiveFiles& files_;
-  /// Guards `streams_` against the const methods.
+  /// Guards the next three against the const methods.
   mutable std::mutex mutex_;
-  std::map<StreamKey, Stream> streams_;
+  StreamMap streams_;
+  /// The elements of `streams_`, whose search would cost a chunk more than the rest of its indexing.
+  absl::flat_hash_map<const StreamKey*, Stream*, KeyFunctions, KeyFunctions> stream_pointers_;
+  Bytes encoded_records_;
   std::map<uint64_t, IndexFile> index_files_;
   uint64_t index_bytes_ = 0;
   /// For each segment, the index files and the journal that name it.
@@ -107,6 +140,7 @@ class ChunkIndex {
   /// Its size includes `unwritten_blocks_`.
   IndexFile journal_;
   uint64_t journal_payload_bytes_ = 0;
+  size_t journal_chunk_count_ = 0;
   Bytes unwritten_blocks_;
 };
 

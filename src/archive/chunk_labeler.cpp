@@ -31,8 +31,7 @@ class PacketSummarizer {
     summary.times.extend(packet.time_ns == CapturedPacket::kNoTime ? TimeRange::make_unbounded()
                                                                    : TimeRange{packet.time_ns, packet.time_ns});
     if (filter_) {
-      const RecordKind kind = visit_innermost_packets(
-          packet, [this](const DecodedPacket& decoded) { filter_->insert(hash_endpoints(decoded)); });
+      const RecordKind kind = filter_->insert_packet(packet);
       summary.has_fragments |= kind != RecordKind::kWhole;
       if (kind == RecordKind::kOpaqueFragment) {
         filter_.reset();

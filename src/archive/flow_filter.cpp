@@ -1,6 +1,6 @@
 #include "archive/flow_filter.h"
 
-#include <bit>
+#include <cstring>
 
 #include "base/hash.h"
 #include "stages/reassembly/frame_check_sequence.h"
@@ -29,25 +29,35 @@ bool visit_bits(uint64_t hash, size_t filter_bytes, Visitor visitor) {
   return true;
 }
 
-/// Returns the OR of each pair of adjacent bits.
-Bytes halve_filter(const Bytes& bits) {
-  Bytes halved(bits.size() / 2);
-  for (size_t index = 0; index < halved.size(); ++index) {
-    uint32_t value = load_native<uint16_t>(&bits[2 * index]);
-    value = (value | value >> 1) & 0x5555;
-    value = (value | value >> 1) & 0x3333;
-    value = (value | value >> 2) & 0x0f0f;
-    halved[index] = static_cast<uint8_t>(value | value >> 4);
-  }
-  return halved;
+/// Returns the OR of each pair of adjacent bits, in the pair's lower bit.
+uint64_t join_bit_pairs(uint64_t word) {
+  return (word | word >> 1) & 0x5555555555555555;
 }
 
-size_t count_set_bits(const Bytes& bits) {
+/// Of the halved filter. Without an instruction for it, std::popcount is a call per word.
+size_t count_halved_bits(const Bytes& bits) {
   size_t count = 0;
-  for (size_t index = 0; index < bits.size(); index += sizeof(uint32_t)) {
-    count += std::popcount(load_native<uint32_t>(&bits[index]));
+  for (size_t index = 0; index < bits.size(); index += sizeof(uint64_t)) {
+    uint64_t sums = join_bit_pairs(load_native<uint64_t>(&bits[index]));
+    sums = (sums + (sums >> 2)) & 0x3333333333333333;
+    sums = (sums + (sums >> 4)) & 0x0f0f0f0f0f0f0f0f;
+    count += sums * 0x0101010101010101 >> 56;
   }
   return count;
+}
+
+void halve_filter(Bytes& bits) {
+  uint8_t* const data = bits.data();
+  for (size_t index = 0, size = bits.size(); index < size; index += sizeof(uint64_t)) {
+    uint64_t word = join_bit_pairs(load_native<uint64_t>(data + index));
+    word = (word | word >> 1) & 0x3333333333333333;
+    word = (word | word >> 2) & 0x0f0f0f0f0f0f0f0f;
+    word = (word | word >> 4) & 0x00ff00ff00ff00ff;
+    word = (word | word >> 8) & 0x0000ffff0000ffff;
+    const auto halved = static_cast<uint32_t>(word | word >> 16);
+    std::memcpy(data + index / 2, &halved, sizeof halved);
+  }
+  bits.resize(bits.size() / 2);
 }
 
 RecordKind visit_decoded(DecodeStatus status, DecodedPacket& packet,
@@ -86,9 +96,19 @@ uint64_t hash_flow_key(const FlowKey& key) {
   return mix_bits(address_hash ^ key.transport);
 }
 
-uint64_t hash_endpoints(const DecodedPacket& packet) {
+[[gnu::flatten]] uint64_t hash_endpoints(const DecodedPacket& packet) {
   const auto ports = get_key_ports(packet);
   return hash_flow_key(make_flow_key(packet, ports, get_source_index(packet, ports)));
+}
+
+RecordKind FlowFilterBuilder::insert_packet(const CapturedPacket& captured) {
+  DecodedPacket packet;
+  const DecodeStatus status = decode_captured_packet(captured, packet);
+  if (status == DecodeStatus::kDecoded) [[likely]] {
+    insert(hash_endpoints(packet));
+    return RecordKind::kWhole;
+  }
+  return visit_decoded(status, packet, [this](const DecodedPacket& decoded) { insert(hash_endpoints(decoded)); });
 }
 
 RecordKind visit_innermost_packets(const CapturedPacket& captured,
@@ -107,7 +127,7 @@ FlowFilterBuilder::FlowFilterBuilder(size_t chunk_bytes) {
 }
 
 void FlowFilterBuilder::insert(uint64_t hash) {
-  if (std::exchange(last_hash_, hash) != hash || hash == 0) {
+  if (std::exchange(recent_hashes_[hash % recent_hashes_.size()], hash) != hash || hash == 0) {
     visit_bits(hash, bits_.size(), [bits = bits_.data()](size_t index) {
       bits[index / 8] |= 1U << index % 8;
       return true;
@@ -116,12 +136,9 @@ void FlowFilterBuilder::insert(uint64_t hash) {
 }
 
 Bytes FlowFilterBuilder::finish(size_t max_bytes) && {
-  while (bits_.size() > kMinFilterBytes) {
-    Bytes halved = halve_filter(bits_);
-    if (bits_.size() <= max_bytes && count_set_bits(halved) * 100 > halved.size() * 8 * kMaxSetPercent) {
-      break;
-    }
-    bits_ = std::move(halved);
+  while (bits_.size() > kMinFilterBytes &&
+         (bits_.size() > max_bytes || count_halved_bits(bits_) * 100 <= bits_.size() / 2 * 8 * kMaxSetPercent)) {
+    halve_filter(bits_);
   }
   return bits_.size() <= max_bytes ? std::move(bits_) : Bytes();
 }

@@ -30,12 +30,15 @@ class FlowFilterBuilder {
   explicit FlowFilterBuilder(size_t chunk_bytes);
 
   void insert(uint64_t hash);
+  /// Inserts the flows of the record's innermost packets.
+  RecordKind insert_packet(const CapturedPacket& captured);
   /// Returns the smallest filter with few false positives, if that fits into `max_bytes`. It may be empty.
   Bytes finish(size_t max_bytes) &&;
 
  private:
   Bytes bits_;
-  uint64_t last_hash_ = 0;
+  /// By their low bits. Most packets are of one of these flows, and so set no bits.
+  std::array<uint64_t, 16> recent_hashes_{};
 };
 
 /// An empty `filter` may contain any flow.

@@ -44,20 +44,4 @@ std::optional<ByteView> take_block(ByteView& bytes) {
   return rest.first(prefix.body_bytes);
 }
 
-std::vector<std::pair<IndexRun, size_t>> split_into_runs(const std::vector<ChunkRecord>& records) {
-  std::vector<std::pair<IndexRun, size_t>> runs;
-  for (size_t index = 0, first_index = 0; index < records.size(); ++index) {
-    const ChunkDescriptor& chunk = records[index].descriptor;
-    if (runs.empty() || index - first_index == IndexRun::kMaxChunkCount ||
-        chunk.identity.sequence > runs.back().first.span.end_sequence ||
-        chunk.is_committed != runs.back().first.is_committed) {
-      runs.emplace_back(IndexRun{.is_committed = chunk.is_committed}, 0);
-      first_index = index;
-    }
-    runs.back().first.span.extend(ChunkSpan::from_chunk(chunk));
-    runs.back().second = index + 1;
-  }
-  return runs;
-}
-
 }  // namespace eagerpipe

@@ -136,7 +136,4 @@ Body decode_block(ByteView bytes) {
   return decode<Body>(*body);
 }
 
-/// Divides `records`, which are in order of their identities, into runs. Returns each run's span and its end index.
-std::vector<std::pair<IndexRun, size_t>> split_into_runs(const std::vector<ChunkRecord>& records);
-
 }  // namespace eagerpipe

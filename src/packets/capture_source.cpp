@@ -11,12 +11,20 @@ using InputState = CaptureReader::InputState;
 
 /// Bounds the descriptors in memory.
 constexpr size_t kMaxStepCount = 16'384;
+constexpr size_t kMaxCachedBytes = 256U << 20;
 
 bool has_payload(const ChunkPointer& chunk) {
   return chunk != nullptr && (!chunk->shards.empty() || chunk->descriptor.byte_count == 0);
 }
 
 }  // namespace
+
+void CaptureSource::set_flow_hashes(const std::vector<uint64_t>& hashes) {
+  locator_.set_flow_hashes(hashes);
+  flow_selection_.flow_hashes = hashes;
+  cached_chunks_.clear();
+  cached_bytes_ = 0;
+}
 
 void CaptureSource::read_packets(const std::vector<uint64_t>& sequences, PacketVisitor visitor,
                                  MissingHandler on_missing) {
@@ -27,27 +35,55 @@ void CaptureSource::read_packets(const std::vector<uint64_t>& sequences, PacketV
       has_payload(location.chunk) ? plan_chunk(location.chunk, steps)
                                   : on_missing(MissingRange::from_location(location));
     }
-    std::vector<ChunkPointer> chunks(steps.size());
-    std::ranges::transform(steps, chunks.begin(), &Step::chunk);
-    const auto read_whole_chunk = [&](const Step& step, const FetchedChunk& fetched) {
-      run_step(step, fetched.state, on_missing, [&] { read_chunk(step, fetched, visitor); });
-    };
-    const StreamKey& stream = locator_.get_stream();
-    if (filter_ == nullptr || filter_->get_selection().is_empty()) {
-      ChunkFetcher fetcher(context_.caller, stream, std::move(chunks), context_.purpose);
-      for (const Step& step : steps) {
-        read_whole_chunk(step, fetcher.take_next_chunk());
-      }
+    if (!selection_->is_empty()) {
+      read_filtered_chunks(steps, visitor, on_missing);
       continue;
     }
-    FilteringFetcher fetcher(context_.caller, stream, std::move(chunks), context_.purpose, *filter_);
+    std::vector<ChunkPointer> chunks(steps.size());
+    std::ranges::transform(steps, chunks.begin(), &Step::chunk);
+    ChunkFetcher fetcher(context_.caller, locator_.get_stream(), std::move(chunks), context_.purpose);
     for (const Step& step : steps) {
-      if (const std::optional<FilteredChunk> chunk = fetcher.take_next_chunk()) {
-        run_step(step, chunk->state, on_missing, [&] { read_filtered_chunk(step, *chunk, visitor); });
-      } else {
-        read_whole_chunk(step, ChunkFetcher(context_.caller, stream, {step.chunk}, context_.purpose).take_next_chunk());
-      }
+      read_whole_chunk(step, fetcher.take_next_chunk(), visitor, on_missing);
     }
+  }
+}
+
+void CaptureSource::read_filtered_chunks(const std::vector<Step>& steps, PacketVisitor visitor,
+                                         MissingHandler on_missing) {
+  // A chunk can be in two steps, so the cache's later additions must not count.
+  std::vector<const FilteredChunk*> cached_chunks;
+  std::vector<ChunkPointer> other_chunks;
+  for (const Step& step : steps) {
+    const auto cached = cached_chunks_.find(step.chunk->descriptor.identity);
+    if (cached_chunks.emplace_back(cached == cached_chunks_.end() ? nullptr : &cached->second) == nullptr) {
+      other_chunks.push_back(step.chunk);
+    }
+  }
+  const StreamKey& stream = locator_.get_stream();
+  FilteringFetcher fetcher(context_.caller, stream, std::move(other_chunks), context_.purpose, *selection_);
+  for (size_t index = 0; index < steps.size(); ++index) {
+    const Step& step = steps[index];
+    const auto read = [&](const FilteredChunk& chunk) {
+      run_step(step, chunk.state, on_missing, [&] { read_filtered_chunk(step, chunk, visitor); });
+    };
+    if (cached_chunks[index] != nullptr) {
+      read(*cached_chunks[index]);
+    } else if (std::optional<FilteredChunk> chunk = fetcher.take_next_chunk()) {
+      read(*chunk);
+      cache_chunk(step.chunk->descriptor.identity, std::move(*chunk));
+    } else {
+      read_whole_chunk(step, ChunkFetcher(context_.caller, stream, {step.chunk}, context_.purpose).take_next_chunk(),
+                       visitor, on_missing);
+    }
+  }
+}
+
+void CaptureSource::cache_chunk(const ChunkIdentity& identity, FilteredChunk chunk) {
+  const size_t byte_count = sizeof chunk + chunk.head.size() + std::span(chunk.packets).size_bytes() +
+                            chunk.packet_bytes.size() + chunk.tail.size();
+  if (selection_ == &flow_selection_ && cached_bytes_ + byte_count <= kMaxCachedBytes) {
+    cached_bytes_ += byte_count;
+    cached_chunks_.try_emplace(identity, std::move(chunk));
   }
 }
 
@@ -139,9 +175,11 @@ bool CaptureSource::restart_reader(const LocatedChunk& chunk) {
   return false;
 }
 
-void CaptureSource::read_chunk(const Step& step, const FetchedChunk& fetched, PacketVisitor visitor) {
+void CaptureSource::read_whole_chunk(const Step& step, const FetchedChunk& fetched, PacketVisitor visitor,
+                                     MissingHandler on_missing) {
   const ChunkDescriptor& descriptor = step.chunk->descriptor;
-  read_parts(step, fetched.parts, descriptor.offset, descriptor.is_last, visitor);
+  run_step(step, fetched.state, on_missing,
+           [&] { read_parts(step, fetched.parts, descriptor.offset, descriptor.is_last, visitor); });
 }
 
 void CaptureSource::read_filtered_chunk(const Step& step, const FilteredChunk& chunk, PacketVisitor visitor) {

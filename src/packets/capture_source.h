@@ -1,6 +1,7 @@
 #pragma once
 
 #include "packets/chunk_fetcher.h"
+#include "packets/packet_filter.h"
 #include "packets/packet_source.h"
 #include "stages/reassembly/capture_reader.h"
 
@@ -16,8 +17,8 @@ class CaptureSource final : public PacketSource {
   const std::vector<ChunkSpan>& get_spans() const override { return locator_.get_spans(); }
   uint64_t get_end_sequence() const override { return locator_.get_end_sequence(); }
   std::vector<ChunkLocation> list_gaps() const override { return locator_.list_gaps(); }
-  void set_flow_hashes(const std::vector<uint64_t>& hashes) override { locator_.set_flow_hashes(hashes); }
-  void set_filter(const PacketFilter& filter) override { filter_ = &filter; }
+  void set_flow_hashes(const std::vector<uint64_t>& hashes) override;
+  void set_filter(const PacketFilter& filter) override { selection_ = &filter.get_selection(); }
   ChunkLocation locate_chunk(uint64_t sequence) override { return locator_.locate_chunk(sequence); }
   void prefetch_chunks(uint64_t first_sequence, uint64_t end_sequence) override {
     locator_.prefetch_chunks(first_sequence, end_sequence);
@@ -38,7 +39,10 @@ class CaptureSource final : public PacketSource {
   bool restart_reader(const LocatedChunk& chunk);
   /// Calls `read`, with `reader_` at the chunk, unless it cannot be read. Reports what is missing.
   void run_step(const Step& step, PayloadState state, MissingHandler on_missing, absl::FunctionRef<void()> read);
-  void read_chunk(const Step& step, const FetchedChunk& fetched, PacketVisitor visitor);
+  void read_whole_chunk(const Step& step, const FetchedChunk& fetched, PacketVisitor visitor,
+                        MissingHandler on_missing);
+  void read_filtered_chunks(const std::vector<Step>& steps, PacketVisitor visitor, MissingHandler on_missing);
+  void cache_chunk(const ChunkIdentity& identity, FilteredChunk chunk);
   void read_filtered_chunk(const Step& step, const FilteredChunk& chunk, PacketVisitor visitor);
   /// `parts` are consecutive, and start at `offset` of the stream.
   void read_parts(const Step& step, std::span<const ByteView> parts, uint64_t offset, bool is_end,
@@ -46,7 +50,11 @@ class CaptureSource final : public PacketSource {
 
   const ReadContext& context_;
   ChunkLocator locator_;
-  const PacketFilter* filter_ = nullptr;
+  PacketSelection flow_selection_;
+  const PacketSelection* selection_ = &flow_selection_;
+  /// A search for flows reads their chunks several times, and the nodes' disks should be read only once.
+  std::map<ChunkIdentity, FilteredChunk> cached_chunks_;
+  size_t cached_bytes_ = 0;
   /// If it is set, it has read up to the chunk `next_sequence_`.
   std::optional<CaptureReader> reader_;
   uint64_t next_sequence_ = 0;

@@ -16,7 +16,7 @@ bool can_filter(const LocatedChunk& chunk) {
 
 void FilteringFetcher::send_requests() {
   while (requests_.size() < kMaxRequestCount && requested_index_ < chunks_.size()) {
-    FilterChunks message{{stream_, {}, purpose_}, filter_.get_selection()};
+    FilterChunks message{{stream_, {}, purpose_}, selection_};
     std::vector<ChunkPart>& parts = message.read.parts;
     ShardId shard;
     for (size_t byte_count = 0; requested_index_ < chunks_.size(); ++requested_index_) {

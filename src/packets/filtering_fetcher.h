@@ -3,21 +3,20 @@
 #include <deque>
 
 #include "packets/chunk_locator.h"
-#include "packets/packet_filter.h"
 
 namespace eagerpipe {
 
-/// Like ChunkFetcher, but each chunk's holder leaves out the packets that a filter cannot match.
+/// Like ChunkFetcher, but each chunk's holder leaves out the packets that a selection cannot match.
 class FilteringFetcher {
  public:
-  /// `chunks` are of `stream`, in order. `filter` outlives this object.
+  /// `chunks` are of `stream`, in order. `selection` outlives this object.
   FilteringFetcher(ArchiveCaller& caller, StreamKey stream, std::vector<ChunkPointer> chunks, std::string purpose,
-                   const PacketFilter& filter)
+                   const PacketSelection& selection)
       : caller_(caller),
         stream_(std::move(stream)),
         chunks_(std::move(chunks)),
         purpose_(std::move(purpose)),
-        filter_(filter) {}
+        selection_(selection) {}
 
   /// Call it once for each chunk. Returns nothing if the chunk must be read whole: it is empty or too large for a
   /// request, or the chosen holder has not delivered it.
@@ -40,7 +39,7 @@ class FilteringFetcher {
   const StreamKey stream_;
   const std::vector<ChunkPointer> chunks_;
   const std::string purpose_;
-  const PacketFilter& filter_;
+  const PacketSelection& selection_;
   size_t taken_index_ = 0;
   size_t requested_index_ = 0;
   size_t turn_ = 0;

@@ -6,15 +6,9 @@
 #include "base/object_bytes.h"
 #include "stages/reassembly/frame_check_sequence.h"
 #include "stages/reassembly/lane_records.h"
-#include "stages/reassembly/time_jump_buffer.h"
 
 namespace eagerpipe {
 namespace {
-
-/// Other flows' packets advance the stage's time in such steps, which are far below its timeouts.
-constexpr int64_t kMaxTimeStepNs = 10'000'000;
-/// The stage follows times that go back after 256 packets.
-constexpr size_t kTimeCountAfterJump = 512;
 
 /// The events have shown which flows exist, so none may be summarized as part of a flood.
 ReassemblySettings disable_summaries(ReassemblySettings settings) {
@@ -56,13 +50,9 @@ bool FlowAssigner::add_packet(const ArchivedPacket& packet) {
 }
 
 void FlowAssigner::run_stage(const ArchivedPacket& packet, bool is_selected) {
-  const int64_t step_ns = std::abs(packet.time_ns - stage_time_ns_);
-  needed_time_count_ = step_ns >= TimeJumpBuffer::kMinJumpNs ? kTimeCountAfterJump : needed_time_count_;
-  if (!is_selected && needed_time_count_ == 0 && step_ns < kMaxTimeStepNs) {
+  if (!time_sampler_.sample_time(packet.time_ns, is_selected)) {
     return;
   }
-  needed_time_count_ -= needed_time_count_ > 0 ? 1 : 0;
-  stage_time_ns_ = packet.time_ns;
   const CapturedPacket& captured = packet.captured;
   const ByteView tail = is_selected ? captured.bytes : ByteView();
   const LaneRecord record{packet.time_ns,      packet.offset,

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "archive/lane_packets.h"
+#include "archive/time_sampler.h"
 #include "packets/packet_source.h"
 #include "stages/reassembly/flow_tracker.h"
 #include "stages/reassembly/fragment_table.h"
@@ -85,9 +86,7 @@ class FlowAssigner {
   std::unique_ptr<Stage> stage_;
   std::unique_ptr<StreamProcessor> processor_;
   Bytes stage_input_;
-  int64_t stage_time_ns_ = 0;
-  /// After a jump of the times, the stage needs those of the next packets.
-  size_t needed_time_count_ = 0;
+  TimeSampler time_sampler_;
   bool needs_stage_ = false;
 };
 

@@ -120,7 +120,8 @@ void PcapngWriter::write_packet(const CapturedPacket& packet) {
   // The padding is zeroed first, because the header or the data covers the rest of that word.
   std::memset(data + data_bytes - 4, 0, 4);
   std::memcpy(block, header.data(), sizeof header);
-  std::ranges::copy(packet.bytes, data);
+  // GCC 12's std::ranges::copy would copy constant bytes one at a time.
+  std::copy_n(packet.bytes.data(), packet.bytes.size(), data);
   std::memcpy(data + data_bytes, options.data(), option_bytes);
   std::memcpy(block + size - sizeof size, &size, sizeof size);
 }

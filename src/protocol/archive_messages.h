@@ -224,12 +224,15 @@ struct PacketSelection {
   std::vector<std::string> hosts;
   /// Classic BPF by link type, which the client has compiled. The packets of other link types pass.
   std::map<uint16_t, Bytes> programs;
+  /// Up to ListChunks::kMaxFlowCount results of hash_endpoints; empty for all. Of other flows' packets, those that show
+  /// how the capture's clock advances are returned without their bytes.
+  std::vector<uint64_t> flow_hashes;
 
-  bool is_empty() const { return hosts.empty() && programs.empty(); }
+  bool is_empty() const { return hosts.empty() && programs.empty() && flow_hashes.empty(); }
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(hosts, programs);
+    archive(hosts, programs, flow_hashes);
   }
 };
 

@@ -3,6 +3,7 @@
 
 #include <numeric>
 #include <random>
+#include <set>
 
 #include <gmock/gmock.h>
 #include <pcap/pcap.h>
@@ -275,6 +276,46 @@ TEST_P(CaptureSourceTest, NodeSendsLittleMoreThanTheMatchingPackets) {
        {PacketFilterOptions{.hosts = {"192.0.2.1"}}, PacketFilterOptions{.expression = "udp port 53"}}) {
     select_packets(options, true);
     EXPECT_LT(caller_.read_bytes, capture.size() / 10);
+  }
+}
+
+TEST_P(CaptureSourceTest, NodeSendsAFlowOnceWithTheCapturesClock) {
+  const Bytes capture = generate_pcap(GetParam(), 2'000'000);
+  store_capture(capture, 400'000, false);
+  std::map<uint64_t, Packets> flows;
+  std::set<int64_t> capture_times_ns;
+  for (const auto& [offset, stored] : parse_packets(capture)) {
+    const auto& [link_type, time_ns, bytes] = stored;
+    const CapturedPacket packet{bytes, static_cast<uint32_t>(bytes.size()), link_type, time_ns};
+    visit_innermost_packets(packet, [&, start = offset](const DecodedPacket& decoded) {
+      add_packet(flows[hash_endpoints(decoded)], start, packet);
+    });
+    capture_times_ns.insert(time_ns);
+  }
+  const auto& [hash, expected] =
+      *std::ranges::min_element(flows, {}, [](const auto& flow) { return flow.second.size(); });
+  const ReadContext context{caller_, "", [](size_t /*byte_count*/) {}};
+  CaptureSource source(context, kStream, caller_.list_chunks());
+  source.set_flow_hashes({hash});
+  std::vector<uint64_t> sequences(source.get_end_sequence());
+  std::iota(sequences.begin(), sequences.end(), 0);
+  for (const bool is_first_pass : {true, false}) {
+    Packets packets;
+    std::set<int64_t> times_ns;
+    caller_.read_bytes = 0;
+    source.read_packets(
+        sequences,
+        [&](const ArchivedPacket& packet) {
+          add_packet(packets, packet.offset, packet.captured);
+          times_ns.insert(packet.time_ns);
+        },
+        [](const MissingRange& /*range*/) { ADD_FAILURE(); });
+    EXPECT_TRUE(std::ranges::includes(packets, expected));
+    EXPECT_TRUE(std::ranges::all_of(capture_times_ns, [&](int64_t time_ns) {
+      return times_ns.lower_bound(time_ns - 10'000'000) != times_ns.upper_bound(time_ns + 10'000'000);
+    }));
+    // The first chunk has the file header, so it is sent whole.
+    EXPECT_LE(caller_.read_bytes, is_first_pass ? caller_.chunks.at(0).payload.size() + capture.size() / 10 : 0);
   }
 }
 
