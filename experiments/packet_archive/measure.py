@@ -103,7 +103,7 @@ def measure_archive() -> dict[str, Any]:
     print(f"{len(segments)} segments of {sum(path.stat().st_size for path in segments)} bytes; index {index_bytes}")
     longest = max(
         (event for event in events if event["event_type"] == "flow"),
-        key=lambda event: event["flow"]["last_offset"] - event["flow"]["first_offset"],
+        key=lambda event: int(event["flow"]["last_offset"] - event["flow"]["first_offset"]),
     )
     counters = longest["flow"]
     # An alert has no offsets.

@@ -150,11 +150,6 @@ class ArchiveServer::Session final : public std::enable_shared_from_this<Session
         return filter_chunks(decode<FilterChunks>(request.bytes), time_s);
       case StoreChunks::kType:
         return store_chunks(std::move(request.bytes), time_s);
-      case GetStartTime::kType:
-        return server_.archive_->submit_query(
-            false,
-            create_job(request.type, [](const ArchiveStore& store) { return encode(store.get_status().start_time_s); }),
-            create_completion());
       case GetReassemblySettings::kType:
         *replies_.back() = {{request.type, encode(find_reassembly_settings(server_.context_.map.get()))}, true};
         return send_replies();

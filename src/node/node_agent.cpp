@@ -153,7 +153,8 @@ NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeCo
     verify_node_is_listed(config, *saved_map_.get());
   }
   // The controller ignores this time for a node that is new to the cluster.
-  if (config.role == kIngressRole && saved_map_.get()->version == 0) {
+  if (config.role == kIngressRole &&
+      (saved_map_.get()->version == 0 || std::ranges::any_of(shards_, &Shard::had_empty_disk))) {
     node_.disk_loss_time_s = loop.get_wall_time_s();
   }
   heartbeat_.reports.resize(config.has_log() ? shards_.size() : 0);

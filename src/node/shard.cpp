@@ -43,6 +43,7 @@ Shard::Shard(ShardEnvironment environment, const NodeConfig& config, uint16_t in
   if (config.has_log()) {
     LogOwner owner = create_log_owner(config, index);
     owner.archive = archive_.get();
+    had_empty_disk_ = environment_.disk->list_files().empty();
     log_ = open_log_shard(get_loop(), pool_, *environment_.disk, config.log, config.shard_count, owner);
   }
   if (had_unidentified_entries()) {

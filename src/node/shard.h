@@ -58,6 +58,8 @@ class Shard {
   std::multiset<NodeId> list_slow_nodes() const { return context_ ? *context_->slow_nodes : std::multiset<NodeId>(); }
   /// Also before the role has started.
   bool has_log_entries() const { return log_ != nullptr && log_->get_used_bytes() > 0; }
+  /// Its log had no file at the start. Any thread may call it.
+  bool had_empty_disk() const { return had_empty_disk_; }
   /// See LogShard::had_unidentified_entries. Any thread may call it.
   bool had_unidentified_entries() const { return log_ != nullptr && log_->had_unidentified_entries(); }
   /// Of such a log, when it was opened. Any thread may call it.
@@ -95,6 +97,7 @@ class Shard {
   std::unique_ptr<LogShard> log_;
   std::optional<ArchiveServer> archive_server_;
   OpenStreams open_streams_;
+  bool had_empty_disk_ = false;
   std::unique_ptr<Role> role_;
   std::unique_ptr<TenantEraser> eraser_;
 };

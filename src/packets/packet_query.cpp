@@ -1,6 +1,7 @@
 #include "packets/packet_query.h"
 
 #include <algorithm>
+#include <ctime>
 #include <ranges>
 #include <set>
 
@@ -44,13 +45,19 @@ class QueryRunner {
   }
 
  private:
+  /// Whether the node's archive has lost chunks that the query may select. A chunk is stored after its packets were
+  /// captured.
+  bool has_lost_disk(const NodeInfo& node) const {
+    return min_unlisted_time_ns_ && node.disk_loss_time_s > 0 &&
+           node.disk_loss_time_s >= *min_unlisted_time_ns_ / kNanosecondsPerSecond;
+  }
+
   /// A lost copy is not replaced, so two lost disks can take the end of a stream, or all of it, without a trace.
   void check_lost_disks() {
     std::vector<std::string_view> names;
     std::multiset<int64_t, std::greater<>> times_s;
     for (const NodeInfo& node : caller_.get_map().nodes) {
-      if (min_unlisted_time_ns_ && node.disk_loss_time_s > 0 &&
-          node.disk_loss_time_s >= *min_unlisted_time_ns_ / kNanosecondsPerSecond) {
+      if (has_lost_disk(node)) {
         names.push_back(node.name);
         times_s.insert(node.disk_loss_time_s);
       }
@@ -63,26 +70,22 @@ class QueryRunner {
     }
   }
 
-  /// A chunk is stored on two nodes, so one failed node hides none unless the other one has lost its archive since.
-  bool may_lack_unlisted_chunks() {
+  /// A chunk is stored on two nodes, so one failed node hides none unless the other one has lost its disk since, or has
+  /// yet to learn of the commit.
+  bool may_lack_unlisted_chunks() const {
     const auto& failed_nodes = caller_.get_failed_nodes();
     if (!min_unlisted_time_ns_ || failed_nodes.empty()) {
       return false;
     }
-    std::vector<ArchiveCaller::PendingReply> replies;
-    for (const ShardId shard : caller_.list_shards()) {
-      if (!failed_nodes.contains(shard.node)) {
-        replies.push_back(caller_.send_request(shard, GetStartTime{}));
-      }
-    }
-    // A chunk is stored after its packets were captured.
-    const int64_t min_time_s = *min_unlisted_time_ns_ / kNanosecondsPerSecond;
-    const bool has_later_start = std::ranges::any_of(replies, [&](ArchiveCaller::PendingReply& pending) {
-      const std::optional<Bytes> reply = caller_.wait_for_reply(std::move(pending));
-      const int64_t start_time_s = reply ? decode<GetStartTime::Reply>(*reply) : 0;
-      return start_time_s == 0 || start_time_s >= min_time_s;
+    const ClusterMap& map = caller_.get_map();
+    const NodeId failed_node = failed_nodes.begin()->first;
+    const bool has_other_loss = std::ranges::any_of(
+        map.nodes, [&](const NodeInfo& node) { return &node != &map.nodes[failed_node] && has_lost_disk(node); });
+    const bool awaits_failover = std::ranges::any_of(map.ingress_partitions, [&](const PartitionInfo& partition) {
+      return partition.state != PartitionState::kActive || partition.get_primary().node == failed_node;
     });
-    return has_later_start || failed_nodes.size() > 1 || failed_nodes.begin()->second.is_disabled;
+    return failed_nodes.size() > 1 || failed_nodes.begin()->second.is_disabled || has_other_loss ||
+           (awaits_failover && *min_unlisted_time_ns_ / kNanosecondsPerSecond <= std::time(nullptr));
   }
 
   void read_streams() {

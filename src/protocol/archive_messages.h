@@ -295,16 +295,6 @@ struct GetReassemblySettings {
   void serialize(Archive& /*archive*/) {}
 };
 
-/// Since when the shard has kept every payload that its log has stored.
-struct GetStartTime {
-  static constexpr uint8_t kType = 7;
-  /// In seconds since 1970; 0 if it has no chunk.
-  using Reply = int64_t;
-
-  template <class Archive>
-  void serialize(Archive& /*archive*/) {}
-};
-
 /// Gives the shard a copy of chunks that another one has. It needs an administrator.
 struct StoreChunks {
   static constexpr uint8_t kType = 5;

@@ -1,5 +1,6 @@
 """Retained packets survive the faults that accepted chunks survive, and planned work."""
 
+import shutil
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -146,6 +147,18 @@ def test_node_that_is_down_may_have_the_only_copy(start_cluster: Callable[..., C
     assert answer.exit_code == ExitCode.UNAVAILABLE and last_name in answer.manifest["problems"][0]
 
 
+def test_answer_is_complete_while_one_node_stays_down(
+    start_cluster: Callable[..., Cluster], captures: list[Path]
+) -> None:
+    cluster = start_cluster(create_config())
+    name = list_names(cluster, "ingress")[0]
+    cluster.run("send", "--chunk-bytes", 50_000, captures[0])
+    cluster.kill(name, lose_disk=True)
+    wait_until(lambda: query_packets(cluster).exit_code == 0, "other nodes are the primaries")
+    answer = query_packets(cluster)
+    assert (answer.records, answer.manifest["unavailable_nodes"]) == (list_all_records(captures[:1]), [name])
+
+
 def test_answer_is_incomplete_after_every_archive_is_lost(
     start_cluster: Callable[..., Cluster], captures: list[Path]
 ) -> None:
@@ -154,7 +167,9 @@ def test_answer_is_incomplete_after_every_archive_is_lost(
     cluster.run("send", "--chunk-bytes", 50_000, *captures)
     cluster.read_results(STREAM_COUNT)
     for name in names:
-        cluster.kill(name, lose_disk=True)
+        cluster.kill(name, lose_disk=name != names[1])
+        if name == names[1]:  # The log can have a disk of its own.
+            shutil.rmtree(Path(cluster.get_node(name)["data_directory"]) / "log")
         cluster.up()
         cluster.wait_until_healthy()
         answer = query_packets(cluster)
