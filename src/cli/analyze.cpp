@@ -106,7 +106,7 @@ void run_analyze(const AnalyzeOptions& options) {
   std::optional<OverlappedPipeline> overlapped;
   try {
     PipelineSpec spec =
-        options.config_path.empty() ? make_default_pipeline() : read_pipeline_config(options.config_path);
+        options.config_path.empty() ? make_default_pipeline() : read_pipeline_or_rules(options.config_path);
     add_indicator_sets(options.indicator_sets, spec);
     const size_t classification_index =
         std::ranges::find_if(spec.stages, &StageSpec::is_classification) - spec.stages.begin();
@@ -174,7 +174,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       ->capture_default_str();
   add_lane_option(*command, options->lane_count);
   command->add_option("--stream", options->stream_name, "Stream name in the results; default: the file's base name");
-  command->add_option("--config", options->config_path, "TOML file with [[pipeline.stages]] tables");
+  command->add_option("--config", options->config_path, "TOML file with [[pipeline.stages]] tables, or with rules");
   command->add_option("--indicators", options->indicator_sets, "An indicator set for the rules; may be repeated")
       ->type_name("NAME=FILE")
       ->allow_extra_args(false);

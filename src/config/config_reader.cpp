@@ -213,8 +213,12 @@ void ConfigReader::reject_unread_keys() const {
 }
 
 toml::table parse_toml_file(const std::filesystem::path& path) {
+  return parse_toml_text(read_file(path), path);
+}
+
+toml::table parse_toml_text(std::string_view text, const std::filesystem::path& path) {
   try {
-    return toml::parse(read_file(path), path.string());
+    return toml::parse(text, path.string());
   } catch (const toml::parse_error& error) {
     throw Error(ExitCode::kBadConfiguration,
                 fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));

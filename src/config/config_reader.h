@@ -61,6 +61,8 @@ class ConfigReader : public SettingVisitor {
 
 /// Throws Error (kBadConfiguration).
 toml::table parse_toml_file(const std::filesystem::path& path);
+/// The same for the `text` that has been read from `path`.
+toml::table parse_toml_text(std::string_view text, const std::filesystem::path& path);
 
 /// Applies "KEY=VALUE", where KEY is dotted. A VALUE that is not TOML is a string. Throws Error (kBadConfiguration).
 void apply_assignment(toml::table& document, std::string_view assignment);

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "config/config_reader.h"
 #include "pipeline/payload_forwarding.h"
 #include "protocol/route_messages.h"
@@ -123,6 +124,19 @@ PipelineSpec parse_stages(const toml::table& table, const std::filesystem::path&
   return pipeline;
 }
 
+PipelineSpec parse_pipeline_file(const toml::table& document, const std::filesystem::path& path) {
+  // Otherwise a misspelled table, or a rules file given by mistake, would select the default settings.
+  if (!document["pipeline"]["stages"]) {
+    throw Error(ExitCode::kBadConfiguration, fmt::format("{} has no [[pipeline.stages]] table", path.string()));
+  }
+  return parse_pipeline_config(document, path.parent_path());
+}
+
+bool is_rules_document(const toml::table& document) {
+  return document.contains("alert") || document.contains("label") || document.contains("use_default_rules") ||
+         document.contains("disabled_signature_ids");
+}
+
 }  // namespace
 
 PipelineSpec parse_pipeline_config(const toml::table& document, const std::filesystem::path& base_directory) {
@@ -146,12 +160,19 @@ PipelineSpec parse_pipeline_config(const toml::table& document, const std::files
 }
 
 PipelineSpec read_pipeline_config(const std::filesystem::path& path) {
-  const toml::table document = parse_toml_file(path);
-  // Otherwise a misspelled table, or a rules file given by mistake, would select the default settings.
-  if (!document["pipeline"]["stages"]) {
-    throw Error(ExitCode::kBadConfiguration, fmt::format("{} has no [[pipeline.stages]] table", path.string()));
+  return parse_pipeline_file(parse_toml_file(path), path);
+}
+
+PipelineSpec read_pipeline_or_rules(const std::filesystem::path& path) {
+  const std::string text = read_file(path);
+  const toml::table document = parse_toml_text(text, path);
+  if (document.contains("pipeline") || !is_rules_document(document)) {
+    return parse_pipeline_file(document, path);
   }
-  return parse_pipeline_config(document, path.parent_path());
+  PipelineSpec pipeline = make_default_pipeline();
+  pipeline.stages.back().settings_json = nlohmann::json{{"rules", text}}.dump();
+  add_default_settings(pipeline);
+  return pipeline;
 }
 
 void add_default_settings(PipelineSpec& pipeline) {

@@ -26,6 +26,8 @@ PipelineSpec parse_pipeline_config(const toml::table& document, const std::files
 
 /// The same, from the file at `path`, which must have that table.
 PipelineSpec read_pipeline_config(const std::filesystem::path& path);
+/// The file may also be one of classification rules, which the default pipeline then gets.
+PipelineSpec read_pipeline_or_rules(const std::filesystem::path& path);
 
 /// Completes the settings of a new pipeline version. A stored version keeps the defaults of the release that made it,
 /// so the current ones must be explicit.

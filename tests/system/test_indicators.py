@@ -88,6 +88,15 @@ def test_analyze_gives_every_lane_a_list_from_a_pipe(capture: Path, tmp_path: Pa
         assert set(list_matches(parse_lines(result.stdout))) == names
 
 
+def test_analyze_takes_a_rules_file_as_its_config(capture: Path, tmp_path: Path) -> None:
+    rules = RULES.replace('in_set = "c2"', 'contains = "."')
+    expected = run_eagerpipe("analyze", "--config", write_pipeline(tmp_path / "pipeline.toml", rules), capture).stdout
+    assert list_matches(parse_lines(expected))
+    (tmp_path / "rules.toml").write_text(rules, encoding="utf-8-sig", newline="\r\n")
+    assert run_eagerpipe("analyze", "--config", tmp_path / "rules.toml", capture).stdout == expected
+    assert run_eagerpipe("analyze", "--config", "/dev/stdin", capture, input=rules).stdout == expected
+
+
 def test_analyze_prints_no_result_with_an_invalid_list(capture: Path, tmp_path: Path) -> None:
     (tmp_path / "feed.txt").write_text("bad.example\n" * 100_000 + "bad[.]example\n")
     options = ("--config", write_pipeline(tmp_path / "pipeline.toml"), "--indicators", f"c2={tmp_path / 'feed.txt'}")
