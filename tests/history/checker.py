@@ -357,6 +357,7 @@ def check_history(history: History) -> tuple[list[Violation], Record]:
         "complete_query_count": sum(query["status"] == 0 for query in queries),
         "busy_count": sum(len(stream.busy_times) for stream in streams.values()),
         "max_stall_s": round(max(stalls, default=[0])[0], 2),
+        "max_scheduler_delay_s": max((record["delay_s"] for record in history.files["scheduler"]), default=0),
         "min_throughput_ratio": ratios[0][0] if ratios else None,
         "max_buffer_ratio": round(buffer_ratio, 2),
         "commands": dict(commands),

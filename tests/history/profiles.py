@@ -74,6 +74,7 @@ PROFILES = {
         slow_holder_probability=0.3, faults="kill|.*_disk|corrupt_running|remove|crash_loop|change_shards"
     ),
     "power_loss": Profile(
+        settings=SMALL_SETTINGS | {"log.start_verification_bytes": MIB},
         file_system="ext4", faults="power_loss", special_round="total_power_loss", special_round_probability=0.5
     ),
     "full_buffers": Profile(

@@ -45,6 +45,15 @@ def monitor_nodes(cluster: Cluster) -> None:
             time.sleep(0.2)
 
 
+def monitor_scheduler() -> None:
+    """Records how late a sleep ends, because a machine without CPU time causes stalls too."""
+    while True:
+        deadline = time.monotonic() + 0.05
+        time.sleep(0.05)
+        if (delay_s := time.monotonic() - deadline) > 0.05:
+            append_record("scheduler", delay_s=round(delay_s, 2))
+
+
 def record_placement(cluster: Cluster) -> None:
     """Waits for a baseline without faults, and records the hosts of each steady stream's route and holders."""
     time.sleep(checker.BASELINE_S + 1)
@@ -103,6 +112,7 @@ def record_run(program: str, profile_name: str, seed: int, duration_s: float) ->
     prepare_captures(program, profile)
     cluster = Cluster(program, profile)
     assert cluster.wait_until_healthy(90), cluster.run_command("status").stdout
+    start_process(monitor_scheduler)
     clients = start_clients(cluster)
     threading.Thread(target=monitor_nodes, args=(cluster,), daemon=True).start()
     random.seed(f"{profile_name}-{seed}")
