@@ -50,6 +50,7 @@ class HolderHealthTest : public RoleFixture {
     for (const Duration end_time = now + duration;; now += 50ms) {
       RoleView view = make_view();
       view.observations[1].link_error = link_error;
+      view.observations[1].heartbeat_delay = heartbeat_delay;
       health.update(view, partitions, now);
       if (now >= end_time) {
         return view;
@@ -80,8 +81,9 @@ class HolderHealthTest : public RoleFixture {
   }
 
   HolderHealth health;
-  /// Of node 1.
+  /// These two are of node 1.
   std::string link_error;
+  Duration heartbeat_delay{};
   Duration now{};
 };
 
@@ -150,6 +152,39 @@ TEST_F(HolderHealthTest, NodeThatHasHandedItsPartitionsOverIsAvoidedForHalfAMinu
   run_for(1s);
   report.leadership_changes.clear();
   EXPECT_THAT(list_avoided_nodes_after(29s), ElementsAre(partition.holders[0].shard.node));
+  EXPECT_THAT(list_avoided_nodes_after(2s), IsEmpty());
+}
+
+TEST_F(HolderHealthTest, NodeThatHasHandedOverMoreThanItsShareIsNotAvoided) {
+  start_role(12);
+  const PartitionInfo& partition = partitions[0];
+  set_load(partition.holders[0].shard.node, 2);
+  // A dominant partition would be another reason not to avoid the node.
+  load.expected[0] = 0.01;
+  reports[partition.holders[1].shard.node][0].leadership_changes = {
+      {0, partition.epoch + 1, partition.holders[0].shard, true}};
+  EXPECT_THAT(list_avoided_nodes_after(1s), IsEmpty());
+}
+
+TEST_F(HolderHealthTest, NodeIsAvoidedFromItsSecondRestartOn) {
+  start_role(6);
+  const auto crash_and_restart = [this] {
+    run_for(0s);
+    stop_node(0);
+    run_for(1s);
+    restart_node(0);
+  };
+  crash_and_restart();
+  EXPECT_THAT(list_avoided_nodes_after(1s), IsEmpty());
+  crash_and_restart();
+  EXPECT_THAT(list_avoided_nodes_after(19s), ElementsAre(0));
+  EXPECT_THAT(list_avoided_nodes_after(2s), IsEmpty());
+}
+
+TEST_F(HolderHealthTest, NewLeaderAvoidsANodeThatHoldsNothing) {
+  start_role(5);
+  const NodeId node = add_node();
+  EXPECT_THAT(list_avoided_nodes_after(9s), ElementsAre(node));
   EXPECT_THAT(list_avoided_nodes_after(2s), IsEmpty());
 }
 
@@ -239,6 +274,34 @@ TEST_F(HolderHealthTest, BlamesTheCutOffNodeAndNotThoseItReports) {
   set_link_delay(1, 2s);
   EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre(1));
   EXPECT_THAT(list_impaired_nodes_after(5s), ElementsAre(1));
+}
+
+TEST_F(HolderHealthTest, DoesNotImpairANodeWhoseHeartbeatsAreAsLateAsItsReplication) {
+  start_role(3);
+  set_link_delay(1, 2s);
+  heartbeat_delay = 2s;
+  EXPECT_THAT(list_impaired_nodes_after(0s), IsEmpty());
+}
+
+TEST_F(HolderHealthTest, ImpairsANodeOnlyOnceItIsConfirmed) {
+  start_role(3);
+  reports[0][0].disk_error = "no space";
+  unconfirmed_nodes = {0};
+  EXPECT_THAT(list_impaired_nodes_after(1s), IsEmpty());
+  unconfirmed_nodes.clear();
+  EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre(0));
+}
+
+TEST_F(HolderHealthTest, OverloadedRoleImpairsANodeOnlyForALongerDelay) {
+  start_role(6);
+  for (NodeId node = 0; node < 6; ++node) {
+    set_link_delay(node, 150ms);
+  }
+  ASSERT_TRUE(run_for(5s).is_overloaded);
+  set_link_delay(1, 2s);
+  EXPECT_THAT(list_impaired_nodes_after(0s), IsEmpty());
+  set_link_delay(1, 16s);
+  EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre(1));
 }
 
 TEST_F(HolderHealthTest, BlamesTwoSlowNodesOfFourAndNotTheirPeers) {
