@@ -75,7 +75,10 @@ PROFILES = {
     ),
     "power_loss": Profile(
         settings=SMALL_SETTINGS | {"log.start_verification_bytes": MIB},
-        file_system="ext4", faults="power_loss", special_round="total_power_loss", special_round_probability=0.5
+        file_system="ext4",
+        faults="power_loss",
+        special_round="total_power_loss",
+        special_round_probability=0.5,
     ),
     "full_buffers": Profile(
         settings=SMALL_SETTINGS | {"node.transfer_buffer_limit_bytes": 8 * MIB, "packets.limit_bytes": 512 * MIB},

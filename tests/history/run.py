@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Runs clusters of real processes under load and faults, records what their clients send and receive, and checks it.
 
-It needs root, etcd, haproxy, ip, nft and loop devices, and about three idle cores per job. Each run has its own network, mount
+It needs root, etcd, haproxy, ip, nft, loop devices, and three idle cores per job. Each run has its own network, mount
 and PID namespaces, and keeps its disks in memory. The seed selects the faults, but their timing is not reproducible.
 """
 

@@ -200,7 +200,7 @@ class SlowLeaderPortTest : public ControlPlaneTest {
     }
     for (Duration time{}; time < 10s; time += 50ms) {
       simulation.run_for(50ms);
-      if (count_running_nodes() != get_map().nodes.size()) {
+      if (count_running_nodes() != std::ssize(get_map().nodes)) {
         return false;
       }
     }

@@ -60,13 +60,7 @@ TEST(ScenarioGeneratorTest, SeedDeterminesAValidScenarioAndSeedsCoverTheRanges) 
 
 TEST(GeneratedScenarioTest, SampleDeliversEveryResultOnceWithinItsBufferLimits) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
-    json scenario = generate_scenario(seed).scenario;
-    if (seed == 2) {  // The next test has this criterion.
-      json& criteria = scenario["pass_criteria"];
-      ASSERT_EQ(criteria.back()["metric"], "min_spared_throughput_ratio");
-      criteria.erase(criteria.size() - 1);
-    }
-    const bench::Report report = simulate_document(scenario);
+    const bench::Report report = simulate_document(generate_scenario(seed).scenario);
     EXPECT_TRUE(has_kept_promises(report)) << "seed " << seed << ": " << report["criteria"];
     const bench::Report& metrics = report["metrics"];
     EXPECT_LE(metrics["max_stall_s"].get<double>(), 10) << "seed " << seed;
@@ -75,12 +69,6 @@ TEST(GeneratedScenarioTest, SampleDeliversEveryResultOnceWithinItsBufferLimits) 
       EXPECT_EQ(metrics[name], 0) << name << " of seed " << seed;
     }
   }
-}
-
-// About one run in three misses the limit, and any change of timing changes which ones do.
-TEST(KnownIssue, StreamsThatFourFaultsSpareKeepTheirThroughput) {
-  const double ratio = measure_metric(generate_scenario(2).scenario, "min_spared_throughput_ratio");
-  expect_timing_dependent_failure([&] { EXPECT_GE(ratio, 0.8); });
 }
 
 // An ingress node and one of two decoders pause, while the feature_extraction ports are 84% busy. Most runs miss.

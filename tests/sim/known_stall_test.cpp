@@ -67,13 +67,6 @@ TEST(StallTest, IngressCpuOverloadStarvesNoStream) {
   }
 }
 
-// One of 48 seeds exceeds the limit.
-TEST(KnownIssue, SuddenIngressCpuOverloadKeepsTheStallLimit) {
-  const double stall_s =
-      run_patched_scenario(kIngressCpuOverloadPatch, spdlog::level::off, 29)["metrics"]["max_stall_s"];
-  expect_timing_dependent_failure([&] { EXPECT_LE(stall_s, 10); });
-}
-
 TEST(StallTest, StreamsCatchUpAlthoughTheSinksAreFarApart) {
   const bench::Report report = run_patched_scenario(R"({
     "duration_s": 20, "partition_count": 32, "nodes": {"sink": {"port_delay_ms": 60}},
@@ -134,7 +127,7 @@ TEST(KnownIssue, CrashBesideAHolderWithVerySlowPortsKeepsTheStallLimit) {
   constexpr std::string_view kPatch = R"({
     "duration_s": 12, "drain_timeout_s": 90, "partition_count": 128,
     "faults": [
-      {"at_s": 3, "action": "set_port_rate", "rate_factor": 0.02, "target": {"roles": ["ingress"], "select": "first"}},
+      {"at_s": 3, "action": "set_port_rate", "rate_factor": 0.01, "target": {"roles": ["ingress"], "select": "first"}},
       {"at_s": 3.5, "action": "crash_node", "target": {"roles": ["ingress"], "select": "busiest_never_failed"}}]})";
   const double stall_s = run_patched_scenario(kPatch)["metrics"]["max_stall_s"];
   expect_timing_dependent_failure([&] { EXPECT_LE(stall_s, 10); });

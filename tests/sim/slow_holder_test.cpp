@@ -64,10 +64,10 @@ TEST(OverloadedRoleTest, ResultsStarveNoFenceAndNoReleaseInSinkLog) {
   EXPECT_LT(to_seconds(result.max_stall), 5.5);
 }
 
-// With logs of 1 GiB instead of the minimum, the stall is under 4 s.
+// Six of ten seeds exceed the limit. With writes of 300 ms, none of 16 does.
 TEST(KnownIssue, SmallLogsOnSlowDisksKeepTheStallLimit) {
   Schedule schedule = make_schedule(6, 50'000, {FaultKind::kStoreOutage, 300ms});
-  schedule.disk_latency = 300ms;
+  schedule.disk_latency = 600ms;
   schedule.has_busy_shards = true;
   const double stall_s = to_seconds(run_schedule(schedule, 1).max_stall);
   expect_timing_dependent_failure([&] { EXPECT_LT(stall_s, 10); });

@@ -63,7 +63,7 @@ every hop. It was dropped: no variant keeps the limit, and those that come close
 - Behind ingress ports that are over 80% busy, refusals and a failover add up to over 10 s (seeds 9,800,040 and 9,800,081, `FailoverOfOverloadedIngressPorts`). No fix was attempted.
 - A stage that lacks the headroom for a failure by a few percent refuses new streams for as long as that lasts, which the stall metric counts (15 s in seed 9700180).
   The generator plans for 95%, without the cost of transfers.
-- `KnownIssue.StreamsThatFourFaultsSpareKeepTheirThroughput` repeats seed 2 until a run misses the 80%, because a single one does so by chance.
+- Seed 2 once missed the 80% in one run of three. Eight runs now keep 0.90 to 1.00, so `GeneratedScenarioTest` requires it again.
 - With ports of 8 Mb/s, or survivors that lack capacity, the tap's mark changes nothing (`BacklogOfAFailoverOnSlowPorts`, `UnaffectedStreamsKeepTheirThroughput`).
   Each stream's backlog fits even the smaller window. In the second, taps take 99% of the receive ports for a second, while replication sends at 35%.
 
