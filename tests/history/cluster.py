@@ -83,7 +83,7 @@ class Cluster:
                     self.nodes[name] = Node(name, role, ingress.host, ingress.addresses, 7500, 7301)
                     continue
                 port_count = 1 if role in ("etcd", "controller", "proxy") else 2
-                addresses = [f"10.77.{port}.{len(self.nodes) + 10}" for port in range(port_count)]
+                addresses = [f"10.201.{port}.{len(self.nodes) + 10}" for port in range(port_count)]
                 self.nodes[name] = Node(name, role, name, addresses)
 
     def _create_network(self) -> None:
@@ -92,7 +92,11 @@ class Cluster:
 
         hosts = {node.host: node.addresses for node in self.nodes.values()}
         # Permanent neighbor entries do not count against the kernel's machine-wide limit of the ARP table.
-        all_addresses = ["10.77.0.1", "10.77.1.1", *(address for addresses in hosts.values() for address in addresses)]
+        all_addresses = [
+            "10.201.0.1",
+            "10.201.1.1",
+            *(address for addresses in hosts.values() for address in addresses),
+        ]
         for device in ("br0", "eth0"):
             lines = [
                 f"neigh replace {a} lladdr {get_mac_address(a)} dev {device} nud permanent\n" for a in all_addresses
@@ -101,7 +105,7 @@ class Cluster:
         script = """
             ip link set lo up; mount -t tmpfs run /run
             ip link add br0 type bridge; ip link set br0 address 02:00:00:00:00:01 up
-            ip addr add 10.77.0.1/24 dev br0; ip addr add 10.77.1.1/24 dev br0
+            ip addr add 10.201.0.1/24 dev br0; ip addr add 10.201.1.1/24 dev br0
         """
         for index, (host, addresses) in enumerate(hosts.items()):
             script += f"""
@@ -109,7 +113,7 @@ class Cluster:
                 ip link set v{index} master br0 up; ip -n {host} link set lo up
                 ip -n {host} link set eth0 address {get_mac_address(addresses[0])} up
                 for address in {" ".join(addresses)}; do ip -n {host} addr add $address/24 dev eth0; done
-                ip -n {host} route add 10.77.0.0/16 dev eth0; ip -n {host} -batch config/neighbors-eth0
+                ip -n {host} route add 10.201.0.0/16 dev eth0; ip -n {host} -batch config/neighbors-eth0
             """
         run_shell(script + "ip -batch config/neighbors-br0")
 
