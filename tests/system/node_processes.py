@@ -14,8 +14,10 @@ def start_node(cluster: Cluster, name: str, *settings: str) -> subprocess.Popen:
     """Each of `settings` is KEY=VALUE. The node is killed at the end of the test."""
     wait_for_exit(cluster.get_node(name))
     command = [PROGRAM, "node", "run", "--config", cluster.directory / f"config/{name}.toml"]
+    options = [f"--set={setting}" for setting in settings]
     with (cluster.directory / f"logs/{name}.log").open("a") as log:
-        process = subprocess.Popen(command + [f"--set={setting}" for setting in settings], stderr=log)
+        # The scheduler shares a busy CPU by session, and `up` gives each other node its own.
+        process = subprocess.Popen([*command, *options], stderr=log, start_new_session=True)
     cluster.background_processes.append(process)
     return process
 
