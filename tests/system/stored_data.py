@@ -205,10 +205,13 @@ def store_nodes(cluster: Cluster, directory: Path, manifest: dict[str, Any]) -> 
 
 
 def write_archive(
-    archive_path: Path, write_data: Callable[[Cluster, Path], None] = write_stored_data, *up_arguments: str
+    archive_path: Path,
+    write_data: Callable[[Cluster, Path], None] = write_stored_data,
+    *up_arguments: str,
+    config: str = CONFIG,
 ) -> None:
     with tempfile.TemporaryDirectory() as root, closing(Cluster(Path(root, "cluster"))) as cluster:
-        Path(root, "up.toml").write_text(CONFIG)
+        Path(root, "up.toml").write_text(config)
         cluster.up("--config", Path(root, "up.toml"), *up_arguments)
         Path(root, "archive").mkdir()
         write_data(cluster, Path(root, "archive"))
