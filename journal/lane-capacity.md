@@ -19,6 +19,7 @@ table in one call, at 340 bytes and about 1 µs per flow, and the default log co
 A step has 4,096 flows. The plugin interface fixes the layout of `StreamProcessor`, so the two methods are a second base class, for built-in stages only.
 
 The default ingress log rises from 1 to 4 GiB. Otherwise the default limits would let one stream outgrow it, and its tap would wait where flows were evicted before.
+Only 1 GiB of it is preallocated: with all of it, four small clusters that started together on one busy disk had 40 GB to write, and were not healthy within 20 s.
 
 ## Measurements
 

@@ -47,6 +47,14 @@ The randomized writer model (60 seeds each; all clock orders, where 0.3.0 passed
 
 The costs: a file is not streamed during its overwrite, the old capture's unread growth is counted instead of sent, and a ring that never truncates loses its shorter cycles, of which 0.3.0 lost one packet each.
 
+**A wait that outlasted the writer.** `test_directory_delivers_or_counts_every_packet` had once missed one of 1,328 packets on an overloaded host. With 16 seeds at once on three busy cores, 7 of 400 miscounted, and each had
+waited for an overwrite although its writers truncate. A rewritten file, or a new one with a freed inode, looks half overwritten while it is open and has the old size and last byte. That wait is right, but it had two errors:
+
+- The tap looked for the close only every 500 ms, so a ring could overwrite the finished file first. Each listing now checks it.
+- A capture that was replaced during the wait counted as dropped at once, even if its compressed copy was sent. It now gets a record, and is settled like any other that is gone.
+
+Afterwards the same 400 seeds passed.
+
 **What the input cannot tell.** At the first read of a file, a paused overwrite and two concatenated captures have the same bytes, and an open file says nothing, because `tcpdump` has its file open too.
 So the tap sends it, and keeps the checksums around the largest step in time, where it continues if the file changes. It reports that change.
 

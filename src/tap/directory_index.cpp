@@ -20,8 +20,6 @@ constexpr size_t kPeekBytes = 4096;
 /// Files stay open so that following them reads nothing twice.
 constexpr size_t kMaxOpenFileCount = 64;
 constexpr Duration kReadRetryDelay = 2s;
-/// A writer's close does not change the status of its file.
-constexpr Duration kOverwriteCheckInterval = 500ms;
 /// A file beside a newer one of its series may still be a second writer's, unless it is this old.
 constexpr Duration kAbandonedFileAge = 1h;
 
@@ -230,9 +228,6 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
   const bool is_modified_in_place =
       entry.status.size == file.status.size && entry.status.modification_time_ns != file.status.modification_time_ns;
   file.needs_comparison |= is_modified_in_place;
-  if (file.retry_time && record.tail.is_being_overwritten && file.status != entry.status) {
-    file.retry_time = Clock::now();
-  }
   file.status = entry.status;
   file.is_status_reliable = entry.is_status_reliable;
   file.series_id = compute_series_id(entry.name);
@@ -353,7 +348,7 @@ std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_b
     wait_for_overwrite(file);
   }
   if (get_record(file).tail.is_being_overwritten) {
-    count_withheld_capture(file, check.key);
+    retire_withheld_capture(file, check.key);
     if (check.state == OverwriteCheck::State::kInProgress) {
       return nullptr;
     }
@@ -386,7 +381,9 @@ void DirectoryIndex::wait_for_overwrite(File& file) {
   FileRecord& record = ledger_.edit_record(file.record_id);
   record.is_seen = false;
   record.tail.is_being_overwritten = true;
-  if (!std::exchange(file.retry_time, Clock::now() + kOverwriteCheckInterval)) {
+  // A writer's close does not change the status of its file, so each listing checks it again.
+  file.is_status_reliable = false;
+  if (!std::exchange(file.retry_time, Clock::now())) {
     Reporter::print_notice(
         fmt::format("waiting: {:?} is being overwritten in place; it is sent once its writer has replaced or truncated "
                     "all old packets, and closed it",
@@ -396,14 +393,14 @@ void DirectoryIndex::wait_for_overwrite(File& file) {
   file.is_finished = true;
 }
 
-void DirectoryIndex::count_withheld_capture(const File& file, uint64_t key) {
+void DirectoryIndex::retire_withheld_capture(const File& file, uint64_t key) {
   const uint64_t withheld_key = get_record(file).tail.successor_key;
   if (key == 0 || key == withheld_key) {
     return;
   }
   if (withheld_key != 0) {
-    writer_.add_dropped_packets(1);
-    reporter_.report_failure({ExitCode::kFailure, describe_loss(get_record(file), false, 1)});
+    // A copy may have that capture, as when its file was compressed and another has got its inode.
+    retire_record(ledger_.add_record({.name = get_record(file).name, .seen = Fingerprint::from_key(withheld_key)}));
   }
   ledger_.edit_record(file.record_id).tail.successor_key = key;
 }

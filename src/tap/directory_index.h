@@ -136,8 +136,8 @@ class DirectoryIndex {
   /// Whether the file's tail describes a capture that was spooled up to there.
   bool is_tail_sent(const File& file) const;
   void wait_for_overwrite(File& file);
-  /// Counts the capture for which the tap was waiting, if the file now starts with another, whose key is given.
-  void count_withheld_capture(const File& file, uint64_t key);
+  /// Retires the capture for which the tap was waiting, if the file now starts with another, whose key is given.
+  void retire_withheld_capture(const File& file, uint64_t key);
   void retire_record(uint64_t record_id);
   /// Counts the unsent packets of the gone records that no present file can have.
   void settle_records();

@@ -52,6 +52,10 @@ struct Fingerprint {
 
   /// Equal for captures with the same header and first packet; 0 without a packet.
   uint64_t get_key() const { return checkpoints.empty() ? 0 : first_packet_end << 32 | checkpoints.front(); }
+  /// Has no packet, and is compatible with every fingerprint of that key.
+  static Fingerprint from_key(uint64_t key) {
+    return {.first_packet_end = key >> 32, .checkpoints = {static_cast<uint32_t>(key)}};
+  }
   /// Both have a packet, and as far as they can be compared, one is a prefix of the other.
   bool is_compatible(const Fingerprint& other) const;
 

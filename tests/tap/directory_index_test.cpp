@@ -82,6 +82,19 @@ class DirectoryIndexTest : public testing::Test {
     return writer.get_dropped_packet_count();
   }
 
+  /// Counts 3 packets of `name`, and rewrites it with 3 others of the same size and last byte. A listing finds the file
+  /// open, so that it may be half overwritten. Returns its content after the close.
+  std::string rewrite_while_listed(const std::string& name) {
+    write_file(name, build_pcap(3, 'a'));
+    count_directory();
+    std::string content = build_pcap(3, 'b');
+    content.back() = 'a';
+    const std::ofstream open_writer(directory / name);
+    write_file(name, content);
+    EXPECT_TRUE(index.apply_listing(list_recent_files()).empty());
+    return content;
+  }
+
   TemporaryDirectory input_directory;
   TemporaryDirectory spool_directory;
   fs::path directory = input_directory.get_path();
@@ -118,6 +131,21 @@ TEST_F(DirectoryIndexTest, PacketOverwrittenByLongerHeaderIsCounted) {
     count_directory();
   }
   EXPECT_EQ(drop_all_packets(), 1);
+}
+
+TEST_F(DirectoryIndexTest, NextListingCountsAFileWhoseWriterHasClosedIt) {
+  rewrite_while_listed("ring0");
+  count_directory();
+  write_file("ring0", build_pcap(2, 'c'));
+  EXPECT_EQ(drop_all_packets(), 3 + 3 + 2);
+  EXPECT_FALSE(reporter.get_first_failure());
+}
+
+TEST_F(DirectoryIndexTest, AwaitedCaptureThatACopyHasIsNoFurtherDrop) {
+  write_file("copy", rewrite_while_listed("ring0"));
+  write_file("ring0", build_pcap(2, 'c'));
+  EXPECT_EQ(drop_all_packets(), 3 + 3 + 2);
+  EXPECT_FALSE(reporter.get_first_failure());
 }
 
 TEST_F(DirectoryIndexTest, UnchangedEmptyFileShowsThatRingHasNotWrapped) {
