@@ -661,9 +661,10 @@ bool TapStream::try_begin_transfer() {
   const uint64_t ready_offset = std::max(handler_.get_ready_offset(), end_offset);
   if (chunk.byte_count == 0 || chunk.offset < grant_end_offset_) {
     // Chunks that follow each other's acceptance look paced, so ingress sees a backlog only if it is announced.
-    if (ready_offset > end_offset && end_offset >= announced_offset_ && grant_end_offset_ != kUnlimitedGrant) {
+    // An ingress without grants does not know this message.
+    if (ready_offset > std::max(end_offset, announced_offset_) && grant_end_offset_ != kUnlimitedGrant) {
       announced_offset_ = ready_offset;
-      channel_->send(GrantRequest{chunk, ready_offset - chunk.offset});
+      channel_->send(TapBacklog{ready_offset - end_offset});
     }
     if (!client_.settings_.has_transfer_window || max_bytes_per_s_ > 0) {
       return true;
@@ -730,12 +731,6 @@ void TapStream::send_piece(const std::optional<ChunkHeader>& header, const Slice
     return;
   }
   if (header) {
-    const uint64_t end_offset = header->chunk.offset + header->chunk.byte_count;
-    // An ingress without grants does not know this message either.
-    if (const uint64_t ready_offset = handler_.get_ready_offset();
-        ready_offset > end_offset && grant_end_offset_ != kUnlimitedGrant) {
-      channel_->send(TapBacklog{ready_offset - end_offset});
-    }
     channel_->send(*header);
   }
   if (!piece.empty()) {

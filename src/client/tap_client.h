@@ -279,7 +279,7 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   std::optional<ChunkHeader> header_;
   /// Chunks may start below this offset.
   uint64_t grant_end_offset_ = 0;
-  /// The end of the backlog in the latest GrantRequest.
+  /// The end of the backlog in the latest GrantRequest or TapBacklog.
   uint64_t announced_offset_ = 0;
   /// The reply to a GrantRequest for that chunk is due.
   bool is_grant_requested_ = false;

@@ -12,12 +12,15 @@ namespace {
 constexpr Duration kUpdateInterval = 100ms;
 /// A shorter shortage is a burst, as when many streams open. The streams of this time before a shortage are new.
 constexpr Duration kMaxBurstTime = 4s;
-/// A long queue starts a limit this soon only if that helps established streams, or if the shard is short of CPU.
+/// A long queue starts a limit this soon only if that helps established streams, or if the backlog is large.
 constexpr Duration kMaxHarmfulBurstTime = 600ms;
 /// A shortage ends after this time without its signs.
 constexpr Duration kShortageLifetime = 1s;
 /// The same after ingress, where a limited stream may get only a result per second.
 constexpr Duration kDownstreamLifetime = 2s;
+
+/// Excess writes wait for this long after a live chunk that had a backlog behind it.
+constexpr Duration kLiveBacklogLifetime = 300ms;
 
 /// A result is late if the stream's next chunk has waited this long.
 constexpr Duration kMaxResultDelay = 1s;
@@ -112,6 +115,10 @@ Overload Admission::get_overload() const {
 }
 
 bool Admission::is_replication_congested(PartitionId partition) const {
+  // The ports serve all taps' connections alike, so only these waits leave a live stream its rate (P3).
+  if (is_recent(live_backlog_time_, kLiveBacklogLifetime) && !is_ingress_short()) {
+    return true;
+  }
   // In an overload all traffic may be excess, and it needs a longer queue to use a slow log fully.
   const Duration threshold = std::max(compute_delay_threshold() / (is_ingress_short() ? 1 : 2), kMinQueueDelay);
   return log_.get_replication_delay(partition) > 2 * base_log_delay_.value_or(0s) + threshold;
@@ -161,7 +168,9 @@ void Admission::record_chunk(IngressStream& stream, const ChunkInfo& chunk, bool
 void Admission::record_results(IngressStream& stream, uint64_t byte_count) {
   const TimePoint now = context_.loop.get_time();
   result_rate_.add(static_cast<double>(byte_count), now);
-  if (stream.get_result_window().is_active(now)) {
+  if (backlog_.is_draining()) {
+    stream.get_result_window().deactivate();
+  } else if (stream.get_result_window().is_active(now)) {
     stream.get_result_window().record_results(byte_count, now);
   }
   if (stream.get_backlog_age() <= (stream.is_recovering() ? kMaxEstablishedDelay : kMaxResultDelay) || !is_enabled_ ||
@@ -184,8 +193,15 @@ void Admission::record_results(IngressStream& stream, uint64_t byte_count) {
 void Admission::run_maintenance(Duration next_delay) {
   const TimePoint now = context_.loop.get_time();
   if (is_enabled_ && scheduled_time_ >= kUpdateInterval) {
-    update_ingress_shortage(update_time_ ? now - *update_time_ - scheduled_time_ : 0s);
-    update_downstream_shortage();
+    const Duration interval = update_time_ ? now - *update_time_ : scheduled_time_;
+    double log_backlog_bytes = 0;
+    for (const auto& [name, tenant] : tenants_) {
+      log_backlog_bytes += static_cast<double>(tenant->backlog_bytes);
+    }
+    backlog_.update(log_backlog_bytes + static_cast<double>(tap_backlog_bytes_), admitted_rate_.get_rate(now),
+                    is_recent(ingress_shortage_time_, kShortageLifetime) || downstream_start_time_, interval);
+    update_ingress_shortage(interval - scheduled_time_);
+    update_downstream_shortage(log_backlog_bytes);
     update_new_streams();
     update_time_ = now;
     scheduled_time_ = {};
@@ -222,9 +238,9 @@ void Admission::update_ingress_shortage(Duration timer_lateness) {
 
   const double rate = admitted_rate_.get_rate(now);
   mean_rate_ = std::lerp(mean_rate_, rate, kMeanRateWeight);
-  const bool is_harmful = (is_recent(established_chunk_time_, kMaxBurstTime) || is_starved || is_reading_back) &&
+  const bool is_harmful = (is_recent(established_chunk_time_, kMaxBurstTime) || backlog_.is_large()) &&
                           has_lasted(long_queue_start_time_, kMaxHarmfulBurstTime);
-  if (!is_recent(ingress_shortage_time_, kShortageLifetime)) {
+  if (!is_recent(ingress_shortage_time_, kShortageLifetime) || backlog_.is_draining()) {
     window_bytes_.reset();
   } else if (is_ingress_short() && is_starved) {
     // Its delay is the wait for a processor, which a narrow window would only add to each turn.
@@ -263,20 +279,16 @@ void Admission::resize_window(bool is_queue_long, bool is_above_target) {
   window_bytes_ = std::max(std::min(bytes, rate * to_seconds(GrantQueue::kChargePeriod)), kMinWindowBytes);
 }
 
-void Admission::update_downstream_shortage() {
+void Admission::update_downstream_shortage(double backlog_bytes) {
   const TimePoint now = context_.loop.get_time();
   update_start_time(downstream_start_time_, is_recent(downstream_shortage_time_, kDownstreamLifetime), now);
-  if (!downstream_start_time_) {
+  if (!downstream_start_time_ || backlog_.is_draining()) {
     limits_excess_ = limits_established_ = false;
     sample_time_.reset();
     return;
   }
-  double backlog_bytes = 0;
-  for (const auto& [name, tenant] : tenants_) {
-    backlog_bytes += static_cast<double>(tenant->backlog_bytes);
-  }
-  limits_excess_ = limits_excess_ || downstream_shortage_time_ > *downstream_start_time_ + kMaxBurstTime ||
-                   backlog_bytes > result_rate_.get_rate(now) * to_seconds(kMaxResultDelay);
+  limits_excess_ =
+      limits_excess_ || downstream_shortage_time_ > *downstream_start_time_ + kMaxBurstTime || backlog_.is_large();
   if (limits_excess_ && !is_recent(sample_time_, kMaxBurstTime)) {
     limits_established_ = sample_time_ && backlog_bytes > sampled_backlog_bytes_;
     sample_time_ = now;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/rate_meter.h"
+#include "ingress/backlog_trend.h"
 #include "ingress/grant_queue.h"
 #include "ingress/ingress_stream.h"
 #include "ingress/stream_grant.h"
@@ -20,7 +21,8 @@ inline constexpr std::string_view kOverloadReason = "the pipeline is overloaded"
 ///
 /// A shortage after ingress shows in late results, and activates the ResultWindow of each stream that has a backlog. A
 /// shortage of ingress itself shows in the log's queue or the shard's CPU time, and activates the window of the
-/// GrantQueue. Both advance as work completes, so neither needs an estimate of the capacity. See journal/grants.md.
+/// GrantQueue. Both advance as work completes, so neither needs an estimate of the capacity. Both end as soon as the
+/// BacklogTrend shows that the backlog drains. See journal/grants.md.
 class Admission {
  public:
   using TenantUsages = std::map<std::string, std::shared_ptr<TenantUsage>>;
@@ -54,8 +56,12 @@ class Admission {
   /// Precedes the admission of `chunk`, and may activate the stream's ResultWindow. `is_queued` says that the tap
   /// has a backlog, or that the previous chunk is not accepted yet.
   void record_chunk(IngressStream& stream, const ChunkInfo& chunk, bool is_queued);
+  /// The backlog that one tap has announced has changed.
+  void replace_tap_backlog(uint64_t old_bytes, uint64_t new_bytes) { tap_backlog_bytes_ += new_bytes - old_bytes; }
   /// An established stream has a backlog at its tap.
   void record_catch_up() { catch_up_time_ = context_.loop.get_time(); }
+  /// The tap of a paced stream that yields to no other has announced a backlog.
+  void record_live_backlog() { live_backlog_time_ = context_.loop.get_time(); }
   /// The forward cache is full, so the route of a live stream will have to read its chunk from the log.
   void record_cache_overflow() { cache_overflow_time_ = context_.loop.get_time(); }
   /// `byte_count` more bytes of `stream` have their results.
@@ -79,7 +85,7 @@ class Admission {
   Duration measure_log_queue_delay();
   void update_ingress_shortage(Duration timer_lateness);
   void resize_window(bool is_queue_long, bool is_above_target);
-  void update_downstream_shortage();
+  void update_downstream_shortage(double backlog_bytes);
   void update_new_streams();
 
   const ShardContext& context_;
@@ -88,6 +94,8 @@ class Admission {
   const TenantUsages& tenants_;
   bool is_enabled_;
 
+  uint64_t tap_backlog_bytes_ = 0;
+  BacklogTrend backlog_;
   GrantQueue queue_;
   /// The requests that have had no reply, oldest first.
   ArrivalList<StreamGrant, SilentWaitTag> silent_waiters_;
@@ -112,6 +120,7 @@ class Admission {
   EventTime paced_chunk_time_;
   EventTime established_chunk_time_;
   EventTime catch_up_time_;
+  EventTime live_backlog_time_;
   EventTime cache_overflow_time_;
   /// The stream of the latest chunk, and when that last changed. A limit on the only sender would help no other stream.
   uint64_t last_stream_id_ = 0;

@@ -12,6 +12,9 @@ namespace eagerpipe {
 
 /// A running tap reconnects within this time after a failover or a lost link.
 constexpr Duration kReconnectTime = 4s;
+/// After a failure, the input up to a stream's next result must outweigh the later chunks of light streams, whose
+/// weight is that of one chunk too.
+constexpr uint64_t kReplayWeightFactor = 4;
 /// Limits the log entries that waiting taps cause.
 constexpr Duration kReservationLogInterval = 100ms;
 
@@ -448,8 +451,12 @@ uint32_t IngressStream::compute_weight(double byte_rate, uint64_t byte_count) co
              : TrafficShare::kMaxWeight;
 }
 
+uint64_t IngressStream::compute_urgent_bytes(uint64_t chunk_bytes) const {
+  return (get_replay_bytes() + chunk_bytes) * (is_recovering_ ? kReplayWeightFactor : 1);
+}
+
 RestoreBegin IngressStream::make_restore_begin() {
-  return {{compute_weight(rate_.get_established_rate(), get_replay_bytes()),
+  return {{compute_weight(rate_.get_established_rate(), compute_urgent_bytes(0)),
            is_recovering_ && ingress_.get_routing_settings().is_recovery_paced}};
 }
 
@@ -473,8 +480,8 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
   const bool has_rate = !must_yield || !ingress_.get_admission().is_tenant_above_share(*tenant_usage_);
   begin.share.weight = compute_weight(
       has_rate ? rate_.get_established_rate() * (is_recovering_ ? kLoadControl.backlog_weight_factor : 1) : 0,
-      begin.chunk.byte_count +
-          (routes_.has_failed_since_result() || begin.chunk.sequence < result_count_ ? get_replay_bytes() : 0));
+      begin.chunk.sequence < result_count_ + (is_recovering_ ? 1 : 0) ? compute_urgent_bytes(begin.chunk.byte_count)
+                                                                      : begin.chunk.byte_count);
   begin.chunk.is_quarantined = log_.is_quarantined(begin.chunk.sequence);
   begin.bypass = log_.get_bypass(begin.chunk.sequence);
   if (begin.bypass.kind == StageBypass::Kind::kAbort && log_.get_record().lanes.is_merged()) {

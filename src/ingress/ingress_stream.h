@@ -185,6 +185,8 @@ class IngressStream {
   TimePoint get_stall_start_time() const;
 
  private:
+  /// The `byte_count` of compute_weight for the input of a replay, up to the stream's next result.
+  uint64_t compute_urgent_bytes(uint64_t chunk_bytes) const;
   bool has_caught_up() const;
   /// Closes the stream once it has had no tap for ingress.abandon_timeout_s.
   void check_abandonment();

@@ -13,6 +13,7 @@ class ResultWindow {
   bool is_active(TimePoint now) const { return now < end_time_; }
   /// It stays active while it holds the tap back, because the tap's whole backlog would otherwise enter the log.
   void activate(TimePoint now) { end_time_ = now + kLifetime; }
+  void deactivate() { end_time_ = {}; }
 
   void record_results(uint64_t byte_count, TimePoint now) { result_rate_.add(static_cast<double>(byte_count), now); }
   /// It is never 0, so a stream without a pending chunk may send one.

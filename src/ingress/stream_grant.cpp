@@ -26,6 +26,10 @@ StreamGrant::StreamGrant(Admission& admission, IngressStream& stream, Handler& h
   }
 }
 
+StreamGrant::~StreamGrant() {
+  update_backlog_bytes(backlog_end_offset_);
+}
+
 bool StreamGrant::is_behind() const {
   return get_lag() >= kMaxHarmlessLag;
 }
@@ -42,10 +46,7 @@ bool StreamGrant::has_backlog(const ChunkInfo& chunk) const {
 bool StreamGrant::request(const ChunkInfo& chunk, uint64_t backlog_bytes) {
   const TimePoint now = stream_.get_context().loop.get_time();
   backlog_bytes = std::clamp<uint64_t>(backlog_bytes, chunk.byte_count, kMaxBacklogBytes);
-  backlog_end_offset_ = chunk.offset + backlog_bytes;
-  if (backlog_bytes > chunk.byte_count) {
-    record_backlog(backlog_bytes - chunk.byte_count);
-  }
+  record_backlog(chunk, backlog_bytes - chunk.byte_count);
   if (covers(chunk) || is_waiting()) {
     return covers(chunk);
   }
@@ -61,7 +62,17 @@ bool StreamGrant::request(const ChunkInfo& chunk, uint64_t backlog_bytes) {
   return is_granted;
 }
 
-void StreamGrant::record_backlog(uint64_t byte_count) {
+void StreamGrant::update_backlog_bytes(uint64_t offset) {
+  const uint64_t byte_count = backlog_end_offset_ - std::min(backlog_end_offset_, offset);
+  admission_.replace_tap_backlog(std::exchange(backlog_bytes_, byte_count), byte_count);
+}
+
+void StreamGrant::record_backlog(const ChunkInfo& chunk, uint64_t byte_count) {
+  backlog_end_offset_ = chunk.offset + chunk.byte_count + std::min(byte_count, kMaxBacklogBytes);
+  update_backlog_bytes(chunk.offset);
+  if (byte_count == 0) {
+    return;
+  }
   const TimePoint now = stream_.get_context().loop.get_time();
   const double lag_s = static_cast<double>(byte_count) / (stream_.get_rate().get_established_rate() + 1);
   const Duration lag = from_seconds(std::min(lag_s, to_seconds(Admission::kMaxEstablishedDelay)));
@@ -105,6 +116,7 @@ bool StreamGrant::renew(const ChunkInfo& chunk) {
   const uint64_t chunk_end_offset = chunk.offset + chunk.byte_count;
   const bool is_queued = has_backlog(chunk);
   backlog_start_time_ = is_queued ? std::optional(backlog_start_time_.value_or(now)) : std::nullopt;
+  update_backlog_bytes(chunk_end_offset);
   admission_.record_chunk(stream_, chunk, is_queued);
   const bool is_excess = must_queue(chunk.byte_count);
   if (!is_excess) {

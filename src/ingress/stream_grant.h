@@ -31,6 +31,7 @@ class StreamGrant final : public WaitListHook<SilentWaitTag>, GrantQueue::Waiter
 
   /// Grants the stream's first chunks.
   StreamGrant(Admission& admission, IngressStream& stream, Handler& handler);
+  ~StreamGrant() override;
 
   uint64_t get_end_offset() const { return end_offset_; }
   bool covers(const ChunkInfo& chunk) const { return chunk.byte_count == 0 || chunk.offset < end_offset_; }
@@ -38,8 +39,11 @@ class StreamGrant final : public WaitListHook<SilentWaitTag>, GrantQueue::Waiter
   bool is_behind() const;
   /// `chunk` arrives before the previous one is accepted, or the tap has announced more behind it.
   bool has_backlog(const ChunkInfo& chunk) const;
+  /// The tap has `byte_count` bytes ready behind `chunk`, which is the next.
+  void record_backlog(const ChunkInfo& chunk, uint64_t byte_count);
+  /// The bytes that the tap has announced, behind the latest admitted chunk.
+  uint64_t get_backlog_bytes() const { return backlog_bytes_; }
   /// Asks for `chunk`, which is the next. `backlog_bytes` includes it. If this returns false, on_granted follows.
-  /// For a covered chunk, the request only announces the backlog.
   bool request(const ChunkInfo& chunk, uint64_t backlog_bytes);
   /// Precedes the admission of a covered chunk. Returns true if the chunk yields to other streams at ingress.
   bool renew(const ChunkInfo& chunk);
@@ -52,8 +56,8 @@ class StreamGrant final : public WaitListHook<SilentWaitTag>, GrantQueue::Waiter
 
   void on_turn(uint64_t byte_count) override;
 
-  /// The tap has `byte_count` bytes ready behind its next chunk.
-  void record_backlog(uint64_t byte_count);
+  /// Counts the announced bytes from `offset` on in the shard's backlog.
+  void update_backlog_bytes(uint64_t offset);
   Duration get_lag() const;
   /// Returns whether the request is granted, and otherwise arranges its wait.
   bool try_grant();
@@ -78,8 +82,9 @@ class StreamGrant final : public WaitListHook<SilentWaitTag>, GrantQueue::Waiter
   uint64_t request_offset_ = 0;
   TimePoint request_time_;
   bool is_in_request_ = false;
-  /// Of the latest request.
+  /// Of the latest request or announcement.
   uint64_t backlog_end_offset_ = 0;
+  uint64_t backlog_bytes_ = 0;
   /// Since when the tap has been behind. An announced backlog counts as the time that the established rate takes for
   /// it.
   std::optional<TimePoint> backlog_start_time_;

@@ -22,6 +22,10 @@ constexpr Duration kStarvedBackupTimeout = 1s;
 constexpr Duration kMaxRequestInterval = 4s;
 /// A shard that has heard nothing of the leader or a follower for this long may have been replaced.
 constexpr Duration kIsolationTimeout = 1s;
+/// A chunk that has waited this long for the log has met a holder that failed, even if the map never shows that.
+constexpr Duration kMinStallTime = 1s;
+/// The chunks that a tap sent before it had a backlog arrive within this time after a stall, and announce none.
+constexpr Duration kMaxTransitTime = 1s;
 constexpr std::string_view kTombstonesReason =
     "the ingress log is full of the tombstones of finished streams; raise log.limit_bytes or lower "
     "ingress.tombstone_lifetime_s on the ingress nodes";
@@ -87,7 +91,9 @@ bool TapSession::read_items() {
     }
     channel_->consume(item->bytes.size());
     has_progress = true;
-    wait_start_time_.reset();
+    if (wait_start_time_) {
+      chunk_wait_duration_ += ingress_.get_context().loop.get_time() - *std::exchange(wait_start_time_, std::nullopt);
+    }
     proof_request_time_.reset();
   }
   return true;
@@ -116,7 +122,7 @@ TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
     return Outcome::kHandled;
   }
   if (item.type == TapBacklog::kType) {
-    transfer_meter_.record_backlog(decode<TapBacklog>(item.bytes.get_bytes()).byte_count);
+    next_backlog_bytes_ = decode<TapBacklog>(item.bytes.get_bytes()).byte_count;
     return Outcome::kHandled;
   }
   if (item.type == TapStatus::kType) {
@@ -504,6 +510,9 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
     return *outcome;
   }
   request_state_ = RequestState::kNone;
+  if (next_backlog_bytes_ > 0) {
+    grant_->record_backlog(chunk, std::exchange(next_backlog_bytes_, 0));
+  }
   const std::string_view reason = is_backup_stalled() ? "the ingress partition's backup does not answer"
                                                       : ingress_.get_log_admission().check_chunk(*stream_, chunk);
   if (!reason.empty()) {
@@ -530,17 +539,24 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   // A tap that catches up after a stall yields to those that were not affected (P3).
   const bool has_tap_backlog = wait_start_time_ || grant_->has_backlog(chunk);
   // The map does not show every failure that has delayed a tap, but the backlog with which the tap returns does.
-  if (!std::exchange(has_begun_chunk_, true) && chunk.offset > 0 && !is_stored_input_ && grant_->is_behind()) {
-    has_stalled_ = true;
+  const TimePoint now = ingress_.get_context().loop.get_time();
+  if ((!std::exchange(has_begun_chunk_, true) && chunk.offset > 0 && !is_stored_input_ && grant_->is_behind()) ||
+      std::exchange(chunk_wait_duration_, 0s) >= kMinStallTime || is_delayed_by_failover()) {
+    stall_time_ = now;
   }
-  has_stalled_ = has_stalled_ || is_delayed_by_failover();
-  const bool is_catching_up = has_stalled_ && has_tap_backlog && ingress_.get_routing_settings().is_recovery_paced;
-  has_stalled_ = has_stalled_ && (has_tap_backlog || stream_->is_recovering());
+  const bool is_catching_up = stall_time_ && has_tap_backlog && ingress_.get_routing_settings().is_recovery_paced;
+  if (!has_tap_backlog && !stream_->is_recovering() && stall_time_ < now - kMaxTransitTime) {
+    stall_time_.reset();
+  }
   stream_->set_tap_catching_up(is_catching_up);
   quota_claim_->charge_chunk(chunk.byte_count, ingress_.get_context().loop.get_time());
   const bool is_excess = (grant_->renew(chunk) && ingress_.get_routing_settings().is_recovery_paced) || is_catching_up;
   if (!stream_->begin_chunk(header, payload)) {
     return reply_busy(chunk.sequence, kLogFullReason);
+  }
+  if (!is_excess && !is_stored_input_ && grant_->get_backlog_bytes() > 0 &&
+      ingress_.get_admission().is_established(*stream_, 0)) {
+    ingress_.get_admission().record_live_backlog();
   }
   is_discarding_ = false;
   set_share({stream_->compute_weight(stream_->get_rate().get_established_rate(), chunk.byte_count), is_excess});
@@ -548,7 +564,8 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   tenant_->received_bytes += chunk.byte_count;
   ingress_.get_counters().received_bytes += payload.size();
   if (payload.size() < chunk.byte_count) {
-    transfer_meter_.begin_chunk(wait_start_time_.value_or(ingress_.get_context().loop.get_time()), chunk.byte_count);
+    transfer_meter_.begin_chunk(wait_start_time_.value_or(ingress_.get_context().loop.get_time()), chunk.byte_count,
+                                grant_->get_backlog_bytes());
     measure_transfer(false);
   }
   ingress_.charge_log_write(*this, payload.size());
@@ -579,6 +596,7 @@ bool TapSession::store_input_records(uint64_t sequence) {
 void TapSession::forget_input_records() {
   next_mapping_.reset();
   next_progress_.reset();
+  next_backlog_bytes_ = 0;
 }
 
 TapSession::Outcome TapSession::append_data(const Slice& data, TimePoint arrival_time) {
@@ -663,7 +681,7 @@ TapSession::Outcome TapSession::send_busy(uint64_t sequence, std::string_view re
 }
 
 void TapSession::begin_catch_up() {
-  has_stalled_ = true;
+  stall_time_ = ingress_.get_context().loop.get_time();
   // The first chunks of thousands of streams arrive at once, so they yield too.
   set_share({get_share().weight, ingress_.get_routing_settings().is_recovery_paced});
 }

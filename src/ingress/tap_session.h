@@ -115,8 +115,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   uint16_t lane_count_ = 1;
   /// Such input is sent as fast as any path allows, so it always seems to lag.
   bool is_stored_input_ = false;
-  /// A failure has delayed the tap, and every chunk since has queued behind another.
-  bool has_stalled_ = false;
+  /// When a failure last delayed the tap, until the tap has no backlog.
+  std::optional<TimePoint> stall_time_;
   StreamChecksumKind checksum_kind_ = StreamChecksumKind::kUnspecified;
   /// The other tap that has last asked for this session's stream.
   uint64_t successor_tap_id_ = 0;
@@ -128,9 +128,13 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   /// They are stored when the next chunk is admitted.
   std::optional<InputMapping> next_mapping_;
   std::optional<CaptureProgress> next_progress_;
+  /// Of the TapBacklog that precedes the next header.
+  uint64_t next_backlog_bytes_ = 0;
   bool has_stored_records_ = false;
   /// Since when the oldest item has waited for the log.
   std::optional<TimePoint> wait_start_time_;
+  /// The sum of those waits since the latest header.
+  Duration chunk_wait_duration_{};
   std::optional<TimePoint> proof_request_time_;
   /// Of the chunks that arrive in parts.
   TransferMeter transfer_meter_;

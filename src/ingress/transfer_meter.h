@@ -13,14 +13,11 @@ namespace eagerpipe {
 /// without a pause have waited there. No queue of the cluster shows that delay, because flow control keeps them short.
 class TransferMeter {
  public:
-  /// The tap's announcement for the next chunk.
-  void record_backlog(uint64_t byte_count) { announced_bytes_ = byte_count; }
-
-  /// `time` precedes any wait of the chunk's header for the log.
-  void begin_chunk(TimePoint time, uint64_t byte_count) {
+  /// `time` precedes any wait of the chunk's header for the log. The tap has `backlog_bytes` ready behind the chunk.
+  void begin_chunk(TimePoint time, uint64_t byte_count, uint64_t backlog_bytes) {
     constexpr double kPauseWeight = kLoadControl.saturated_utilization / (1 - kLoadControl.saturated_utilization);
     saturated_s_ = std::max(saturated_s_ - kPauseWeight * to_seconds(time - std::exchange(time_, time)), 0.0);
-    backlog_bytes_ = std::exchange(announced_bytes_, 0);
+    backlog_bytes_ = backlog_bytes;
     period_.peak_backlog_bytes = std::max(period_.peak_backlog_bytes, backlog_bytes_);
     period_.byte_count += byte_count;
   }
@@ -67,8 +64,7 @@ class TransferMeter {
   TimePoint time_;
   /// It grows while chunks are in transfer for more than `saturated_utilization` of the time.
   double saturated_s_ = 0;
-  /// The backlog behind the next chunk, and behind the latest one.
-  uint64_t announced_bytes_ = 0;
+  /// The backlog behind the latest chunk.
   uint64_t backlog_bytes_ = 0;
   Period period_;
   double byte_rate_ = 0;

@@ -11,8 +11,7 @@ class TransferMeterTest : public testing::Test {
   PartitionLag transfer_chunks(int count, Duration duration, Duration pause, Duration log_wait = 0s) {
     PartitionLag lag = PartitionLag::kNone;
     for (; count > 0; --count) {
-      meter_.record_backlog(backlog_bytes_ += backlog_change_);
-      meter_.begin_chunk(now_ += pause, kChunkBytes);
+      meter_.begin_chunk(now_ += pause, kChunkBytes, backlog_bytes_ += backlog_change_);
       meter_.record_log_wait(log_wait);
       lag = meter_.end_chunk(now_ += duration);
     }

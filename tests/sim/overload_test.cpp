@@ -98,5 +98,45 @@ TEST(OverloadTest, BusyIngressKeepsTheBacklogOfItsRoutesAtTheTaps) {
   EXPECT_LT(pending_bytes, 12'000'000);
 }
 
+/// Ingress has the CPU time for about 1,000 Mb/s, and `reassembly` for 1,300. All streams are new when `faults` begin.
+bench::Report measure_cold_start(double load_mbit_s, std::string_view faults) {
+  json scenario =
+      json::parse(bench::read_scenario_text(EAGERPIPE_SOURCE_DIRECTORY "/bench/scenarios/ingress_overload.json", {}));
+  for (json& role : scenario["nodes"]) {
+    role.merge_patch({{"count", 2}, {"port_rates_mbit_s", {10'000}}});
+  }
+  scenario.merge_patch(json::parse(R"({
+    "duration_s": 10, "warmup_s": 0, "partition_count": 256, "pass_criteria": [],
+    "nodes": {"ingress": {"count": 3}},
+    "stages": {"mode": "synthetic_cpu", "costs": {"reassembly": {"ns_per_byte": 12, "output_ratio": 0.02}}}})"));
+  scenario["stream_classes"].erase(2);
+  scenario["stream_classes"][0].merge_patch({{"count", 800}, {"total_mbit_s", 0.7 * load_mbit_s}});
+  scenario["stream_classes"][1].merge_patch({{"count", 11}, {"total_mbit_s", 0.3 * load_mbit_s}});
+  scenario["faults"] = json::parse(faults);
+  return bench::create_report(simulate_scenario(scenario.dump()));
+}
+
+void expect_recovery_without_refusal(const bench::Report& report) {
+  const bench::Report& p99_latencies_ms = report["series"]["p99_latency_ms"];
+  EXPECT_GT(p99_latencies_ms[3].get<double>(), 1000);
+  EXPECT_LT(p99_latencies_ms[9].get<double>(), 250);
+  EXPECT_EQ(report["metrics"]["busy_reply_count"], 0);
+}
+
+TEST(OverloadTest, BriefLossOfIngressCpuRefusesNoNewStream) {
+  expect_recovery_without_refusal(measure_cold_start(780, R"([
+    {"at_s": 0, "duration_s": 2.49, "action": "slow_cpu", "cost_factor": 10,
+     "target": {"roles": ["ingress"], "nodes_per_role": 3}},
+    {"at_s": 2.5, "duration_s": 1.49, "action": "slow_cpu", "cost_factor": 25,
+     "target": {"roles": ["ingress"], "nodes_per_role": 3}},
+    {"at_s": 4, "action": "slow_cpu", "cost_factor": 10, "target": {"roles": ["ingress"], "nodes_per_role": 3}}])"));
+}
+
+TEST(OverloadTest, BriefLossOfStageCpuRefusesNoNewStream) {
+  expect_recovery_without_refusal(measure_cold_start(780, R"([
+    {"at_s": 2.5, "duration_s": 1.5, "action": "slow_cpu", "cost_factor": 6,
+     "target": {"roles": ["reassembly"], "nodes_per_role": 2}}])"));
+}
+
 }  // namespace
 }  // namespace eagerpipe::sim

@@ -45,7 +45,7 @@ TEST(SimulatedScenarioTest, BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFul
     unpaced_sum += get_unaffected_ratio({"recovery.pacing=false", "admission.enabled=false"});
     scenario["seed"] = scenario["seed"].get<int>() + 1;
   }
-  constexpr double kMinMeanRatio = 0.95;
+  constexpr double kMinMeanRatio = 0.97;
   EXPECT_GE(paced_sum / kSeedCount, kMinMeanRatio);
   EXPECT_LT(unpaced_sum / kSeedCount, kMinMeanRatio);
   EXPECT_GT((paced_sum - unpaced_sum) / kSeedCount, kChunkRatio);
