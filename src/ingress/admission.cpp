@@ -52,9 +52,9 @@ constexpr double kCachePerWindow = 2;
 /// The window's change per update.
 constexpr double kWindowFactor = 1.15;
 /// The window narrows only while the shard admits this fraction of its peak rate, so a delay that does not come from
-/// the load costs little throughput. The second fraction applies while an established stream catches up.
+/// the load costs little throughput. The second fraction applies while an established stream lags.
 constexpr double kMinRateFraction = 0.85;
-constexpr double kMinCatchUpRateFraction = 0.5;
+constexpr double kMinLagRateFraction = 0.5;
 constexpr double kMeanRateWeight = 0.1;
 
 /// Beyond this rate of busy replies, the retry delay grows from kMinRetryDelay up to LoadControl::max_retry_delay.
@@ -260,14 +260,14 @@ void Admission::resize_window(bool is_queue_long, bool is_above_target) {
   const bool is_busy = context_.loop.measure_utilization() > kBusyUtilization;
   // On a busy shard, short delays are those of its batching. A narrow window would only make the batches smaller.
   const bool delays_established = is_recent(established_chunk_time_, kMaxBurstTime) && !is_busy && is_above_target;
-  const bool is_catching_up = is_recent(catch_up_time_, 2 * kUpdateInterval) && !is_busy;
-  // A rate that a catch-up has lowered says nothing about the capacity.
-  const double decay = is_catching_up ? 0 : 1.0 * kUpdateInterval / kEstimateLifetime;
+  const bool has_established_lag = is_recent(established_lag_time_, 2 * kUpdateInterval) && !is_busy;
+  // A rate that such a lag has lowered says nothing about the capacity.
+  const double decay = has_established_lag ? 0 : 1.0 * kUpdateInterval / kEstimateLifetime;
   peak_rate_ = std::max(mean_rate_, peak_rate_ / (1 + decay));
   const auto cached_bytes = static_cast<double>(context_.pool.get_used_bytes(Reserve::kForward));
   const double target_bytes = static_cast<double>(context_.pool.get_share_bytes(Reserve::kForward)) / kCachePerWindow;
   double bytes = window_bytes_.value_or(0);
-  if (is_catching_up && rate > kMinCatchUpRateFraction * peak_rate_) {
+  if (has_established_lag && rate > kMinLagRateFraction * peak_rate_) {
     bytes /= kWindowFactor * kWindowFactor;
   } else if (delays_established && rate > kMinRateFraction * peak_rate_) {
     bytes /= kWindowFactor;

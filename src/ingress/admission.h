@@ -59,7 +59,7 @@ class Admission {
   /// The backlog that one tap has announced has changed.
   void replace_tap_backlog(uint64_t old_bytes, uint64_t new_bytes) { tap_backlog_bytes_ += new_bytes - old_bytes; }
   /// An established stream has a backlog at its tap.
-  void record_catch_up() { catch_up_time_ = context_.loop.get_time(); }
+  void record_established_lag() { established_lag_time_ = context_.loop.get_time(); }
   /// The tap of a paced stream that yields to no other has announced a backlog.
   void record_live_backlog() { live_backlog_time_ = context_.loop.get_time(); }
   /// The forward cache is full, so the route of a live stream will have to read its chunk from the log.
@@ -119,7 +119,7 @@ class Admission {
   EventTime queued_chunk_time_;
   EventTime paced_chunk_time_;
   EventTime established_chunk_time_;
-  EventTime catch_up_time_;
+  EventTime established_lag_time_;
   EventTime live_backlog_time_;
   EventTime cache_overflow_time_;
   /// The stream of the latest chunk, and when that last changed. A limit on the only sender would help no other stream.

@@ -122,7 +122,7 @@ bool StreamGrant::renew(const ChunkInfo& chunk) {
   if (!is_excess) {
     extend(chunk_end_offset, compute_standing_bytes());
     if (get_lag() > kStandingTime) {
-      admission_.record_catch_up();
+      admission_.record_established_lag();
     }
   }
   // This follows the grant, so a stream whose chunks are rare gets only one ahead.

@@ -6,6 +6,7 @@
 
 #include "base/containers.h"
 #include "base/fair_scheduler.h"
+#include "ingress/catch_up_detector.h"
 #include "ingress/stream_grant.h"
 #include "ingress/tenant_table.h"
 #include "ingress/transfer_meter.h"
@@ -115,8 +116,6 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   uint16_t lane_count_ = 1;
   /// Such input is sent as fast as any path allows, so it always seems to lag.
   bool is_stored_input_ = false;
-  /// When a failure last delayed the tap, until the tap has no backlog.
-  std::optional<TimePoint> stall_time_;
   StreamChecksumKind checksum_kind_ = StreamChecksumKind::kUnspecified;
   /// The other tap that has last asked for this session's stream.
   uint64_t successor_tap_id_ = 0;
@@ -133,8 +132,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   bool has_stored_records_ = false;
   /// Since when the oldest item has waited for the log.
   std::optional<TimePoint> wait_start_time_;
-  /// The sum of those waits since the latest header.
-  Duration chunk_wait_duration_{};
+  CatchUpDetector catch_up_;
   std::optional<TimePoint> proof_request_time_;
   /// Of the chunks that arrive in parts.
   TransferMeter transfer_meter_;
