@@ -10,6 +10,7 @@ identifier by which other notes cite it.
 
 - [Where the time goes](where-the-time-goes.md)
 - [Capacity](capacity.md)
+- [What limits one machine in 0.4.0](warm-up-limit.md)
 - [The figures of 0.2.0](figures-of-0.2.0.md)
 - [One stream in lanes](lanes.md)
 - [A lane for 1 Gb/s of real traffic](lane-capacity.md)
