@@ -12,7 +12,8 @@ namespace {
 constexpr Duration kUpdateInterval = 100ms;
 /// A shorter shortage is a burst, as when many streams open. The streams of this time before a shortage are new.
 constexpr Duration kMaxBurstTime = 4s;
-/// A long queue starts a limit this soon only if that helps established streams, or if the backlog is large.
+/// A long queue starts a limit this soon only if that helps established streams, if the backlog is large, or if the
+/// shard still gets no CPU time for this long.
 constexpr Duration kMaxHarmfulBurstTime = 600ms;
 /// A shortage ends after this time without its signs.
 constexpr Duration kShortageLifetime = 1s;
@@ -238,9 +239,11 @@ void Admission::update_ingress_shortage(Duration timer_lateness) {
 
   const double rate = admitted_rate_.get_rate(now);
   mean_rate_ = std::lerp(mean_rate_, rate, kMeanRateWeight);
-  const bool is_harmful = (is_recent(established_chunk_time_, kMaxBurstTime) || backlog_.is_large()) &&
+  const bool is_harmful = (is_recent(established_chunk_time_, kMaxBurstTime) || backlog_.is_large() ||
+                           timer_lateness > kMaxHarmfulBurstTime) &&
                           has_lasted(long_queue_start_time_, kMaxHarmfulBurstTime);
-  if (!is_recent(ingress_shortage_time_, kShortageLifetime) || backlog_.is_draining()) {
+  // A starved shard loses its taps' links, and with them their announcements.
+  if (!is_recent(ingress_shortage_time_, kShortageLifetime) || (backlog_.is_draining() && !is_starved)) {
     window_bytes_.reset();
   } else if (is_ingress_short() && is_starved) {
     // Its delay is the wait for a processor, which a narrow window would only add to each turn.
