@@ -73,6 +73,8 @@ identifier by which other notes cite it.
 - [Partition placement and moves](partition-placement.md)
 - [Impaired and avoided holders, and each rule that moves load](avoided-holders.md)
 - [The rules of moves](placement-rules.md)
+- [Streams that suddenly become heavy](sudden-elephants.md)
+- [Spreading a stream over a stateless stage: not built](stateless-spreading.md)
 - [Moves that cannot add to a shortage](restrained-moves.md)
 - [Weights for ingress and sink](holder-control.md)
 - [Remedies that wait for their cost](remedy-cost.md)

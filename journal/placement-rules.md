@@ -18,19 +18,19 @@ The manual explains the models of the [control plane](../docs/control-plane.md) 
 | Signal | Action |
 | --- | --- |
 | A holder drains or is full, or both are in one zone | The copy moves. |
-| A shard stays 7% above its share, or 2% while it is congested | It sheds partitions, heavy ones first. A sink needs ten times the evidence. Once a partition has had 70% of a share for 8 s, its holders shed only while they are congested or busy. |
+| A shard stays 7% above its share, or 2% while it is congested | It sheds partitions, heavy ones first. A sink needs ten times the evidence. Beside a partition of over half a share, a primary that is neither congested nor busy keeps half of the usual load, and its backup all of it. Such a partition keeps its backup unless that is busy, has a slow disk or receives three of them. |
 | A shard stays 14% below its share, as after a join | It takes partitions from its neighbors. |
 | A heavy stream has lagged at its tap for 4 s | The neighbor with the shortest delay becomes its standby, ever less often. Two holders are exchanged and replaced in turn. |
 
-A new primary makes its streams replay, so moves are restrained. The target must be neither congested nor busier. A role moves 20% of its load at once and
-then 1% per second; shards that are congested or far above their share have another 40% and 4%. Drains, joins and slow nodes are exempt. In an overload, after a
+A new primary makes its streams replay, so moves are restrained. The target must be neither congested nor busier. A role moves a sixth of its load at once and
+then 1.9% per second; shards that are congested or far above their share have another third and 3.9%. [Those budgets follow from the replay](sudden-elephants.md#constants-that-follow-from-the-cost-of-a-move). Drains, joins and slow nodes are exempt. In an overload, after a
 failure and while the load falls, rates do not show the demand, so little else than congestion counts. Nothing moves for load while streams catch up after a failure, for up to half a minute. From 50 nodes on, moves share map versions, which are 2 s apart at 200 nodes.
 
 ## Streams
 
 | Signal | Action |
 | --- | --- |
-| A shard is above its share, and has a standing delay or a growing backlog | It sheds the excess at once: up to its whole load, or 1,000 streams, every 8 s. |
+| A shard is above its share, and has a standing delay, a growing backlog, or a heavy stream and full ports | It sheds the excess at once: up to its whole load, or 1,000 streams, every 8 s. |
 | A shard stays 8% above its share: for 8 s at a tenth of its load, or 1 s at 30% | The same, with 200 streams every 30 s. This fills a new node. Below 65% of its capacity, it may keep an equal share. |
 | One producer's link is far slower than its others | Its heaviest streams move. |
 | A heavy stream's backlog in the ingress log does not shrink | It gets another first stage, ever less often. |

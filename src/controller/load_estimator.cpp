@@ -65,10 +65,14 @@ void LoadEstimator::update(const RoleView& view, const std::vector<PartitionInfo
 double LoadEstimator::update_rates(const RoleView& view, const std::vector<PartitionInfo>& partitions) {
   estimates_.resize(partitions.size(), {.smoothed_load = 1});
   std::vector<double> samples(partitions.size());
+  std::vector<ShardId> reporters(partitions.size());
+  // The map shows a handover up to 2 s later, and the partition must not look idle meanwhile.
   view.visit_reports([&](ShardId shard, const LogReport& report) {
     for (const PartitionLoad& load : report.partition_loads) {
-      if (load.partition < partitions.size() && partitions[load.partition].get_primary() == shard) {
+      if (load.partition < partitions.size() &&
+          (!reporters[load.partition].is_valid() || partitions[load.partition].get_primary() == shard)) {
         samples[load.partition] = static_cast<double>(load.bytes_per_s);
+        reporters[load.partition] = shard;
       }
     }
   });
@@ -76,10 +80,8 @@ double LoadEstimator::update_rates(const RoleView& view, const std::vector<Parti
   double total_rate = 0;
   for (size_t id = 0; id < partitions.size(); ++id) {
     Estimate& estimate = estimates_[id];
-    const ShardId primary = partitions[id].get_primary();
-    estimate.inherited_rate =
-        estimate.primary != primary ? estimate.recent_rate : estimate.inherited_rate * inherited_decay;
-    estimate.primary = primary;
+    const bool has_new_reporter = std::exchange(estimate.primary, reporters[id]) != reporters[id];
+    estimate.inherited_rate = (has_new_reporter ? estimate.recent_rate : estimate.inherited_rate) * inherited_decay;
     estimate.recent_rate = samples[id] + estimate.inherited_rate;
     total_rate += estimate.recent_rate;
   }

@@ -17,6 +17,7 @@ class LoadEstimator {
  private:
   /// All rates are in bytes per second.
   struct Estimate {
+    /// The shard that reports the partition, if any.
     ShardId primary;
     /// The primary's meter plus `inherited_rate`.
     double recent_rate = 0;

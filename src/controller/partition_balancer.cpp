@@ -15,9 +15,9 @@ constexpr double kFinalDeviation = 0.01;
 constexpr Duration kMoveCost = 40ms;
 /// A new sink primary reroutes every stream of its partition. A surge shows as an overload before this has added up.
 constexpr Duration kSinkMoveCost = 400ms;
-/// The accumulated excess decays, so the ripple of a shard that rests at its tolerance starts no move.
-constexpr Duration kExcessLifetime = 2s;
-constexpr Duration kSinkExcessLifetime = 4s;
+/// The accumulated excess decays so that a smaller one never reaches the cost of a move, however long it lasts. The
+/// ripple of a shard that rests at its tolerance thus starts none.
+constexpr double kMinLastingExcess = 2 * kFinalDeviation;
 
 /// After a new primary, and after a handover or a lag.
 constexpr Duration kCooldownTime = 8s;
@@ -31,6 +31,22 @@ constexpr Duration kMinLagTime = 4s;
 /// A new primary makes its streams replay, which takes the capacity that a stage lacks, and adds none that is needed.
 bool is_stage_overloaded(const RoleView& view) {
   return view.is_downstream_overloaded && !view.lacks_capacity();
+}
+
+/// The level that `shard` may keep beside its heaviest partition, or 0 if it is short of capacity. Full room for a
+/// heavy stream takes a move of every light partition, and leaves the other shards less room for the next one. A new
+/// backup also costs a backfill through the primary's ports, so only primaries leave in advance.
+double compute_kept_level(const RoleView& view, MovePlanner& planner, ShardId shard, LoadDirection direction,
+                          double common_level) {
+  if (planner.is_congested(shard, direction) || view.get_report(shard).cpu_utilization >= kBusyCpuUtilization) {
+    return 0;
+  }
+  const double heaviest_level = planner.get_heaviest_level(shard, direction);
+  if (direction == kTransmit) {
+    return heaviest_level + common_level / 2;
+  }
+  // Both directions thus tolerate the partitions that have over half of the common level at their primary.
+  return 2 * heaviest_level > common_level / 2 ? heaviest_level + common_level : 0;
 }
 
 }  // namespace
@@ -67,11 +83,11 @@ void PartitionBalancer::balance_direction(const RoleView& view, MovePlanner& pla
   for (const ShardId shard : layout.get_eligible_shards()) {
     Trigger& trigger = triggers_[direction][shard];
     const double deviation = layout.get_level(shard, direction) - level;
-    const bool is_congested = view.congested_shards.contains(shard);
-    // Room beside an oversized partition takes a move of every light one, and is lost at its next handover.
-    const bool is_tolerated = planner.has_only_tolerated_load(shard, direction) && !is_congested &&
-                              view.get_report(shard).cpu_utilization < kBusyCpuUtilization;
+    const bool is_congested = planner.is_congested(shard, direction);
+    const double kept_level = compute_kept_level(view, planner, shard, direction, level);
+    const bool is_tolerated = deviation > 0 && level + deviation < kept_level + kTolerance;
     update_trigger(trigger, view, shard, is_tolerated ? 0 : deviation, 1 / layout.get_full_load(direction));
+    trigger.is_active &= !is_tolerated;
     trigger.is_active &= !is_catching_up;
     // In an overload a shard's load is what it could take, so only its own queue or a new shard justifies a move.
     if (is_paused || are_loads_limited) {
@@ -84,9 +100,9 @@ void PartitionBalancer::balance_direction(const RoleView& view, MovePlanner& pla
                       .priority = trigger.is_joining ? MovePriority::kUnlimited : MovePriority::kPlanned};
     } else if (trigger.is_active && !is_congested && deviation > kMaxTolerance + kTolerance) {
       // A stream that has just become heavy gets only spare capacity, so it lags without causing a queue.
-      goals[shard] = {.max_level = level + kMaxTolerance, .priority = MovePriority::kUrgent};
+      goals[shard] = {.max_level = std::max(level + kMaxTolerance, kept_level), .priority = MovePriority::kUrgent};
     } else if (trigger.is_active) {
-      goals[shard] = {.max_level = level + kFinalDeviation,
+      goals[shard] = {.max_level = std::max(level + kFinalDeviation, kept_level),
                       .priority = is_congested ? MovePriority::kUrgent : MovePriority::kPlanned};
     }
   }
@@ -116,11 +132,6 @@ void PartitionBalancer::pin_costly_partitions(const RoleView& view, const std::v
     const ShardId previous = std::exchange(history.primary, partitions[id].get_primary());
     if (previous.is_valid() && previous != history.primary) {
       history.cooldown_end_time = now_ + kCooldownTime;
-    }
-    if (!planner.is_oversized(id)) {
-      history.light_time = now_;
-    } else if (now_ > history.light_time + kCooldownTime) {
-      planner.tolerate_partition(id);
     }
     const bool is_recent = now_ < history.cooldown_end_time;
     const bool is_backlogged = view.backlogged_partitions.contains(id);
@@ -179,8 +190,7 @@ void PartitionBalancer::update_trigger(Trigger& trigger, const RoleView& view, S
   // A shard with too little load delays nothing itself, so its deviation counts half.
   const double excess = std::max(deviation, -deviation / 2) - tolerance;
   const double cost_s = to_seconds(view.role == kSinkRole ? kSinkMoveCost : kMoveCost);
-  const double rate =
-      excess - trigger.excess_s / to_seconds(view.role == kSinkRole ? kSinkExcessLifetime : kExcessLifetime);
+  const double rate = excess - kMinLastingExcess * trigger.excess_s / cost_s;
   trigger.excess_s = std::clamp(trigger.excess_s + rate * to_seconds(kLoadControl.move_interval), 0.0, 2 * cost_s);
   trigger.is_joining |= view.observations[shard.node].max_level < 1;
   trigger.is_joining &= deviation < 0 && (excess > 0 || trigger.is_active);

@@ -32,8 +32,6 @@ class PartitionBalancer {
     /// Until then a new primary is costly, and until the later time the partition keeps the holders that carry it.
     Duration cooldown_end_time{};
     Duration pin_end_time{};
-    /// When it was last not oversized.
-    Duration light_time{};
     /// For how long its stream has lagged since the last new candidate, and the nodes that were replaced for it.
     Duration lag_time{};
     std::vector<NodeId> replaced_nodes;

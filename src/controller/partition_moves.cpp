@@ -7,28 +7,32 @@
 #include "base/hash.h"
 #include "controller/holder_changes.h"
 #include "controller/standby_planner.h"
+#include "ingress/replay_budget.h"
 
 namespace eagerpipe {
 namespace {
 
-/// The fractions of the role's load that planned and urgent moves may take at once, and per second. A new primary
-/// replays about 1.3 s of its streams, so lasting moves add at most 7% to the load of the stages.
-constexpr double kMaxPlannedFraction = 0.2;
-constexpr double kMaxUrgentFraction = 0.4;
-constexpr double kPlannedFractionPerSecond = 0.01;
-constexpr double kUrgentFractionPerSecond = 0.04;
+/// A new primary replays its streams, so the budgets follow from the spacing of checkpoints. At once, urgent moves may
+/// take the part of the role's load whose replay that spacing allows for, and planned moves half as much.
+constexpr double kMaxUrgentFraction = ReplayBudget::kFailedFraction;
+constexpr double kMaxPlannedFraction = kMaxUrgentFraction / 2;
+/// In the long run the replays of urgent moves may add 5% to the load of the stages, and planned ones half as much.
+constexpr double kUrgentFractionPerSecond = 0.05 / ReplayBudget::kBudgetS;
+constexpr double kPlannedFractionPerSecond = kUrgentFractionPerSecond / 2;
 /// What a backfill costs, relative to the replay of a new primary through all stages.
 constexpr double kBackfillCost = 1.0 / 3;
 
 /// In multiples of the mean partition's load.
 constexpr double kMaxLightLoad = 8;
-/// Of an oversized partition alone.
+/// An oversized partition alone has this level, so it keeps its holders near or above their share whatever else moves.
 constexpr double kMinOversizedLevel = 0.7;
 /// The excess of a shard's level for which a heavy partition moves. Its move delays a stream that always has a chunk in
 /// flight, so light ones remove a smaller excess.
 constexpr double kMinExcessForHeavyMove = 0.12;
 /// The heavy loads of two shards must differ by this multiple of a partition's for it to move.
 constexpr double kMinSeparationGain = 1.4;
+/// In multiples of the heaviest one: two partitions, and some that are just above kMaxLightLoad.
+constexpr double kMaxReceivedHeavyCount = 2.2;
 /// Heavy partitions that exceed this part of a shard's goal are separated in any case.
 constexpr double kMaxHeavyFraction = 0.9;
 /// A shard that is further below the common level gives no copy to one that attracts load.
@@ -85,8 +89,9 @@ MovePlanner::MovePlanner(const RoleView& view, std::vector<PartitionInfo>& parti
     for (const auto& [shard, direction] :
          {std::pair(primary, kTransmit), std::pair(primary, kReceive), std::pair(holders.back().shard, kReceive)}) {
       Shard& state = shards_[shard];
-      state.heavy_loads[direction] += is_heavy(id) ? get_load(id) : 0;
-      state.has_oversized_partition[direction] |= is_oversized(id);
+      const double heavy_load = is_heavy(id) ? get_load(id) : 0;
+      state.heavy_loads[direction] += heavy_load;
+      state.heaviest_loads[direction] = std::max(state.heaviest_loads[direction], heavy_load);
     }
     if (partitions[id].state == PartitionState::kActive && !is_stable(id)) {
       for (const Holder& holder : holders) {
@@ -100,6 +105,7 @@ MovePlanner::MovePlanner(const RoleView& view, std::vector<PartitionInfo>& parti
 }
 
 double MovePlanner::compute_common_level(LoadDirection direction) {
+  const double min_oversized_load = std::max(kMaxLightLoad, kMinOversizedLevel * layout_.get_full_load(kTransmit));
   double total_level = 0;
   double count = 0;
   for (const ShardId shard : layout_.get_eligible_shards()) {
@@ -107,7 +113,7 @@ double MovePlanner::compute_common_level(LoadDirection direction) {
     const double level = layout_.get_level(shard, direction);
     if (observation.is_avoided) {
       total_level += level - std::min({level, observation.max_level, 1.0});
-    } else if (!shards_[shard].has_oversized_partition[direction]) {
+    } else if (shards_[shard].heaviest_loads[direction] <= min_oversized_load) {
       total_level += level;
       ++count;
     }
@@ -117,19 +123,6 @@ double MovePlanner::compute_common_level(LoadDirection direction) {
 
 bool MovePlanner::is_heavy(PartitionId id) const {
   return get_load(id) > kMaxLightLoad || is_dominant(id);
-}
-
-bool MovePlanner::is_oversized(PartitionId id) const {
-  return get_load(id) > std::max(kMaxLightLoad, kMinOversizedLevel * layout_.get_full_load(kTransmit));
-}
-
-void MovePlanner::tolerate_partition(PartitionId id) {
-  shards_[partitions_[id].holders.front().shard].tolerated_loads.fill(get_load(id));
-  shards_[partitions_[id].holders.back().shard].tolerated_loads[kReceive] = get_load(id);
-}
-
-bool MovePlanner::has_only_tolerated_load(ShardId shard, LoadDirection direction) {
-  return shards_[shard].heavy_loads[direction] < kMinSeparationGain * shards_[shard].tolerated_loads[direction];
 }
 
 bool MovePlanner::is_stable(PartitionId id) const {
@@ -310,10 +303,11 @@ std::optional<MovePriority> MovePlanner::judge_move(PartitionId id, LoadDirectio
   if (source_level > view_.observations[source.node].max_level) {
     return get_load(id) >= kLoadControl.min_move_load * from.goal.max_level ? std::optional(priority) : std::nullopt;
   }
-  const bool is_congested = view_.congested_shards.contains(source);
-  const double max_utilization = std::clamp<double>(is_congested ? 1 : view_.get_report(source).cpu_utilization,
-                                                    kBusyCpuUtilization, kMaxCpuUtilization);
-  if ((is_pinned_[id] && !is_congested) || view_.get_report(target).cpu_utilization > max_utilization) {
+  const bool is_source_congested = is_congested(source, direction);
+  const LogReport& report = view_.get_report(source);
+  const double max_utilization =
+      std::clamp<double>(is_source_congested ? 1 : report.cpu_utilization, kBusyCpuUtilization, kMaxCpuUtilization);
+  if ((is_pinned_[id] && !is_source_congested) || view_.get_report(target).cpu_utilization > max_utilization) {
     return std::nullopt;
   }
   // The margin keeps an error in the partition's load from moving it back.
@@ -323,8 +317,15 @@ std::optional<MovePriority> MovePlanner::judge_move(PartitionId id, LoadDirectio
   if (!is_heavy(id)) {
     // Light partitions wait for the move of a heavy one, unless they are late.
     const bool is_useful = lowers_maximum && get_load(id) >= kLoadControl.min_move_load &&
-                           (is_congested || !from.is_moving_heavy_partition);
+                           (is_source_congested || !from.is_moving_heavy_partition);
     return is_useful ? std::optional(priority) : std::nullopt;
+  }
+  // Until a new backup is complete, the primary sends each byte three times, and the backfill too. A large partition
+  // would lag for seconds, whereas a shard can receive two of them, just as it can transmit one.
+  if (direction == kReceive && get_load(id) > layout_.get_full_load(kTransmit) / 2 &&
+      from.heavy_loads[kReceive] < kMaxReceivedHeavyCount * from.heaviest_loads[kReceive] &&
+      report.cpu_utilization < kBusyCpuUtilization && report.write_delay < kLoadControl.target_delay) {
+    return std::nullopt;
   }
   // If light partitions cannot remove the excess, the target may exceed the source until it has shed its own.
   const double heavy_level = get_heavy_level(source, direction);

@@ -56,17 +56,21 @@ class MovePlanner {
   /// so a shard that traded one kind for the other would only look balanced.
   bool is_heavy(PartitionId id) const;
   bool is_dominant(PartitionId id) const { return layout_.is_dominant(get_load(id)); }
-  /// Whether it keeps its holders near or above their share, whatever else moves.
-  bool is_oversized(PartitionId id) const;
+  /// The level of the shard's heaviest partition alone, or 0 if none is heavy.
+  double get_heaviest_level(ShardId shard, LoadDirection direction) {
+    return shards_[shard].heaviest_loads[direction] / layout_.get_full_load(direction);
+  }
+  /// Fewer copies do not relieve a congested shard that transmits more than it receives.
+  bool is_congested(ShardId shard, LoadDirection direction) const {
+    return view_.congested_shards.contains(shard) &&
+           (direction == kTransmit ||
+            layout_.get_level(shard, kReceive) + kLoadControl.urgent_move_budget > layout_.get_level(shard, kTransmit));
+  }
   /// Whether it has two complete and healthy holders and no move in progress, and is not frozen.
   bool is_stable(PartitionId id) const;
 
   /// Keeps moves for load from taking the partition off shards that are neither congested nor slow.
   void pin_partition(PartitionId id) { is_pinned_[id] = true; }
-  /// Accepts that the partition keeps its holders above the common level.
-  void tolerate_partition(PartitionId id);
-  /// Whether such a partition is most of the shard's heavy load.
-  bool has_only_tolerated_load(ShardId shard, LoadDirection direction);
   /// Keeps all later moves of this round from changing the partition.
   void freeze_partition(PartitionId id) { is_frozen_[id] = true; }
   /// Gives a stable partition a holder on a node that is not among `replaced_nodes`, and appends the one that leaves.
@@ -81,11 +85,9 @@ class MovePlanner {
  private:
   struct Shard {
     Goal goal;
-    /// The load of its heavy partitions.
+    /// The load of its heavy partitions, and that of the heaviest at the start of the round.
     std::array<double, 2> heavy_loads{};
-    /// Whether a partition is oversized, and the load of one that is tolerated.
-    std::array<bool, 2> has_oversized_partition{};
-    std::array<double, 2> tolerated_loads{};
+    std::array<double, 2> heaviest_loads{};
     /// The load that has been swapped in this round, and the load that is being copied.
     std::array<double, 2> moved_loads{};
     bool is_moving = false;

@@ -77,6 +77,10 @@ class FollowerLink final : private LinkHandler {
   /// Whether the live channel takes one more fragment.
   bool is_writable();
   Duration get_queue_delay() const { return link_->get_queue_delay(); }
+  /// Whether data waits in the link for longer than `duration`, although the follower has answered within that time.
+  bool has_draining_queue(Duration duration) const {
+    return is_open() && get_queue_delay() > duration && context_.loop.get_time() - link_->get_input_time() < duration;
+  }
   /// How long an acknowledgment may take without a queue. With group commit an entry waits for up to two writes.
   Duration get_base_delay() const { return 2 * sync_delay_ + (is_open() ? link_->get_base_round_trip() : 0s); }
   EntryChannel& get_live_channel() { return *live_channel_; }

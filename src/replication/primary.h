@@ -264,6 +264,8 @@ class Primary final : private FollowerLinkHandler {
   /// In the order of their times.
   std::deque<WatchedEntry> watched_entries_;
   double hedge_budget_bytes_ = 0;
+  /// What the budget would be without any hedge.
+  double hedge_income_bytes_ = 0;
   uint64_t hedged_bytes_ = 0;
   TimePoint hedge_due_time_;
   Timer hedge_timer_{context_.loop, [this] { review_watched_entries(); }};

@@ -27,6 +27,7 @@ void Primary::watch_entry(const Entry& entry) {
     return;
   }
   hedge_budget_bytes_ += kBudgetFraction * static_cast<double>(entry.get_charge());
+  hedge_income_bytes_ += kBudgetFraction * static_cast<double>(entry.get_charge());
   watched_entries_.push_back({context_.loop.get_time(), entry.fields.partition, entry.fields.index});
   if (!hedge_timer_.is_active()) {
     start_hedge_timer();
@@ -57,6 +58,14 @@ void Primary::review_watched_entries() {
 void Primary::hedge_entries(PartitionId partition, EntryIndex late_index) {
   const Partition& state = partitions_[partition];
   if (!state.may_move() || state.durable_index < late_index) {
+    return;
+  }
+  // A partition whose rate has just grown by more than the budget's causes the queue itself, most likely at this node's
+  // ports, which it passes twice. Every hedge would add to its lag.
+  const double rate_increase = state.byte_rate.get_rate(context_.loop.get_time()) - state.usual_byte_rate;
+  if (rate_increase * to_seconds(kBudgetTime) > hedge_income_bytes_ &&
+      state.replicas[0].link->has_draining_queue(kMinHedgeDelay)) {
+    hedge_budget_bytes_ = 0;
     return;
   }
   const Replica& standby = state.replicas[1];
@@ -97,6 +106,7 @@ void Primary::hedge_entries(PartitionId partition, EntryIndex late_index) {
 
 void Primary::decay_hedge_budget() {
   hedge_budget_bytes_ -= hedge_budget_bytes_ / static_cast<double>(kBudgetTime / kTickInterval);
+  hedge_income_bytes_ -= hedge_income_bytes_ / static_cast<double>(kBudgetTime / kTickInterval);
 }
 
 }  // namespace eagerpipe::replication

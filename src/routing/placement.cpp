@@ -131,6 +131,14 @@ bool is_overloaded(const PeerLoad& peer) {
          (run_queue.capacity > 0 && peer.report.demand > run_queue.capacity);
 }
 
+/// Also true for full ports. Flow control leaves their queue at the producers, and that of a newly heavy stream is
+/// excess traffic, so it shows as no standing delay.
+bool is_short_of_capacity(const PeerLoad& peer) {
+  const LoadReport& report = peer.report;
+  return is_overloaded(peer) || from_seconds(report.input_delay_s) > kLoadControl.full_port_delay ||
+         (report.port_capacity > 0 && report.demand > (1 - kLoadControl.capacity_margin) * report.port_capacity);
+}
+
 /// Keeps the shards of the nodes that have no suspect, or else of the node whose latest suspect is the oldest.
 void avoid_suspect_nodes(Peers& options, const std::vector<ShardId>& suspects) {
   const auto find_age = [&](const PeerLoad* peer) {
@@ -368,10 +376,14 @@ OverloadNotice compute_excess(PeerLoads peers, const PeerLoad& peer) {
   // Light streams can stay on a slow shard that has no queue, but the next burst of a heavy one would cause one.
   const bool is_unusable =
       peer.report.filler_speed < kMinUsableSpeed || (peer.weight == 0 && peer.report.heavy_demand > 0);
+  const auto is_usual = [&](auto predicate) { return compute_alternative_median(peers, peer, predicate) > 0; };
+  // A heavy stream lags while its shard's ports are full, whereas light ones are served first.
+  const bool is_urgent =
+      ((is_overloaded(peer) || is_unusable) && !is_usual(is_overloaded)) ||
+      (peer.report.heavy_demand > 0 && is_short_of_capacity(peer) && !is_usual(is_short_of_capacity));
   return {.excess_fraction = static_cast<float>(1 - share / demand),
           .max_stream_fraction = static_cast<float>(max_stream_rate / demand),
-          .is_urgent = (is_overloaded(peer) || is_unusable) &&
-                       compute_alternative_median(peers, peer, is_overloaded).value_or(0) == 0};
+          .is_urgent = is_urgent};
 }
 
 StageSummary summarize_pipeline(PeerLoads peers, size_t node_count, bool has_lost_node) {

@@ -94,7 +94,8 @@ TEST_F(MoveBudgetTest, LoadsThatNeverSettleMoveFewPartitions) {
     run_for(1s);
   }
   EXPECT_GT(swap_count, 0U);
-  EXPECT_LT(swap_count, 20 * kPartitionCount / 25);
+  // A swap replays 1.3 s of its partition, and swaps may add 7.5% to the load of the stages.
+  EXPECT_LT(1.3 * swap_count, 0.075 * 20 * kPartitionCount);
 }
 
 TEST_F(MoveBudgetTest, MovesForLoadStartAndEndOnlyInPlanningRounds) {

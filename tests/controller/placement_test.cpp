@@ -415,6 +415,61 @@ TEST_F(ByteBalanceTest, MakesRoomForAHandedOverElephantOnlyIfItsPrimaryIsCongest
   EXPECT_LT(count_primaries()[primary.node], primary_count / 2);
 }
 
+/// Each elephant is 1.7 times a shard's share of the light streams.
+class SuddenElephantTest : public ByteBalanceTest {
+ protected:
+  void SetUp() override {
+    start(12, kPartitionCount);
+    add_streams(4000, 1600, 1, 2);
+    run_for(20s);
+  }
+
+  void add_elephant(size_t partition) { streams_.push_back({partition, 230 * 125e3, 1}); }
+};
+
+TEST_F(SuddenElephantTest, HalfOfThePrimariesLoadLeavesAtOnceAndTheRestOnlyAfterACongestion) {
+  const ShardId primary = partitions[0].get_primary();
+  const double elephant_rate = 230 * 125e3;
+  const double light_rate = sum_rates(1)[primary.node];
+  const std::vector<double> copy_counts = count_copies();
+  add_elephant(0);
+  run_for(1500ms);
+  EXPECT_NEAR((sum_rates(1)[primary.node] - elephant_rate) / light_rate, 0.5, 0.15);
+  run_for(10s);
+  EXPECT_GT((sum_rates(1)[primary.node] - elephant_rate) / light_rate, 0.35);
+  congested_shards = {primary};
+  run_for(1s);
+  EXPECT_LT((sum_rates(1)[primary.node] - elephant_rate) / light_rate, 0.2);
+  EXPECT_GT(count_copies()[primary.node], 0.9 * copy_counts[primary.node]);
+}
+
+TEST_F(SuddenElephantTest, LightCopiesLeaveAShardThatReceivesTwoElephants) {
+  const ShardId shard = partitions[0].holders[1].shard;
+  const auto second = std::ranges::find(partitions, shard, &PartitionInfo::get_primary);
+  const std::array holders{partitions[0].holders, second->holders};
+  const double copy_count = count_copies()[shard.node];
+  add_elephant(0);
+  run_for(5s);
+  add_elephant(second - partitions.begin());
+  run_for(10s);
+  EXPECT_EQ(partitions[0].holders, holders[0]);
+  EXPECT_EQ(second->holders, holders[1]);
+  EXPECT_LT(count_copies()[shard.node], 0.8 * copy_count);
+}
+
+TEST_F(PlacementTest, PartitionKeepsItsLoadUntilTheMapShowsItsHandover) {
+  start(3, 30);
+  LoadEstimator estimator;
+  for (const NodeId reporter : {partitions[0].holders[0].shard.node, partitions[0].holders[1].shard.node}) {
+    std::ranges::fill(reports, std::vector<LogReport>(1));
+    reports[reporter][0].partition_loads = {{.partition = 0, .bytes_per_s = 100'000'000}};
+    for (int round = 0; round < 8; ++round) {
+      estimator.update(make_view(), partitions);
+    }
+    EXPECT_GT(estimator.get_load().get_expected(0), 25);
+  }
+}
+
 TEST_F(ByteBalanceTest, MovesNothingWhenTheLoadEnds) {
   start_skew(1, 60);
   run_for(30s);

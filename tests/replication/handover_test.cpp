@@ -242,6 +242,19 @@ TEST_F(HandoverTest, HedgesTakeATenthOfTheBytesAtMost) {
   EXPECT_LT(count_events("hedged_bytes"), model_.committed_bytes / 9);
 }
 
+TEST_F(HandoverTest, PartitionThatSuddenlyFillsThePrimarysPortsIsRarelyHedged) {
+  for (const size_t port : {0, 1}) {
+    simulation_.get_fabric().set_port(LogCluster::get_host_name(kPrimary), port, {.rate_mbit_s = 10});
+  }
+  run_load(10s);
+  const uint64_t hedged_bytes = count_events("hedged_bytes");
+  const uint64_t committed_bytes = model_.committed_bytes;
+  entry_bytes_ = 52'000;
+  run_load(1s);
+  // The budget would permit a tenth of these bytes, and what it has saved before.
+  EXPECT_LT(count_events("hedged_bytes") - hedged_bytes, (model_.committed_bytes - committed_bytes) / 12);
+}
+
 TEST_F(HandoverTest, SlowPrimaryKeepsAPartitionUntilItsBulkTransferEnds) {
   cluster_.get_client(kPrimary).is_bulk_transfer = true;
   set_write_latency(kPrimary, 80ms);

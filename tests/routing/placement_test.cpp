@@ -73,6 +73,20 @@ TEST_F(StagePlacementTest, VerySlowMajorityGetsNoStreamEvenAsThePreviousHop) {
   EXPECT_EQ(compute_excess(peers_, loads_[1]).excess_fraction, 1);
 }
 
+TEST_F(StagePlacementTest, HeavyStreamThatFillsThePortsOfOneShardMakesItsExcessUrgent) {
+  loads_[0].report.demand = 800;
+  loads_[0].report.heavy_demand = 300;
+  assign_weights(peers_);
+  EXPECT_GT(compute_excess(peers_, loads_[0]).excess_fraction, 0);
+  EXPECT_FALSE(compute_excess(peers_, loads_[0]).is_urgent);
+  loads_[0].report.input_delay_s = 0.015;
+  EXPECT_TRUE(compute_excess(peers_, loads_[0]).is_urgent);
+  for (PeerLoad& load : loads_) {
+    load.report.input_delay_s = 0.015;
+  }
+  EXPECT_FALSE(compute_excess(peers_, loads_[0]).is_urgent);
+}
+
 TEST_F(StagePlacementTest, IdleShardIsJudgedByItsFiller) {
   loads_[0].report = {.filler_speed = 0.01};
   assign_weights(peers_);

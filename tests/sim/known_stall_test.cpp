@@ -187,29 +187,35 @@ TEST(KnownIssue, SlowNodesCauseNoBusyReplyWhileCapacitySuffices) {
   expect_timing_dependent_failure([&] { EXPECT_EQ(busy_reply_count, 0); });
 }
 
-// The first fault is an overload, which must not suppress the report of the second. It causes a busy reply only in some
-// schedules, so the test continues up to the first of those.
-TEST(StallTest, HeavyStreamReportsItsSlowIngressNodeAfterAnOverload) {
-  constexpr std::string_view kPatch = R"({
+/// `overload_fault` lasts from 2 to 8 s, and must not suppress the report of the slow ports that follow.
+bench::Report check_lag_report_after_overload(std::string_view overload_fault) {
+  auto patch = nlohmann::json::parse(R"({
     "duration_s": 32, "drain_timeout_s": 60, "partition_count": 8, "warmup_s": 1,
     "stream_classes": [
       {"name": "small", "count": 10, "total_mbit_s": 1, "max_chunk_bytes": 128000, "flush_interval_ms": 1000},
       {"name": "elephant", "count": 1, "total_mbit_s": 60, "max_chunk_bytes": 400000, "flush_interval_ms": 1000,
        "tenant": "heavy"}],
     "faults": [
-      {"at_s": 2, "action": "slow_cpu", "cost_factor": 600, "duration_s": 6, "target": {"roles": ["ingress"],
-       "select": "first", "nodes_per_role": 4}},
+      {"at_s": 2, "action": "slow_cpu", "duration_s": 6},
       {"at_s": 20, "action": "set_port_rate", "rate_factor": 0.25, "target": {"roles": ["ingress"],
-       "select": "busiest"}}]})";
-  bool was_refused = false;
-  for (int seed_offset = 0; seed_offset < 10 && !was_refused; ++seed_offset) {
-    testing::internal::CaptureStderr();
-    const bench::Report report = run_patched_scenario(kPatch, spdlog::level::info, seed_offset);
-    EXPECT_NE(testing::internal::GetCapturedStderr().find(" lags at "), std::string::npos)
-        << "seed offset " << seed_offset;
-    was_refused = report["metrics"]["groups"]["elephant"]["busy_reply_count"] > 0;
-  }
-  EXPECT_TRUE(was_refused);
+       "select": "busiest"}}]})");
+  patch["faults"][0].update(nlohmann::json::parse(overload_fault));
+  testing::internal::CaptureStderr();
+  bench::Report report = run_patched_scenario(patch.dump(), spdlog::level::info);
+  EXPECT_NE(testing::internal::GetCapturedStderr().find(" lags at "), std::string::npos);
+  return report;
+}
+
+TEST(StallTest, HeavyStreamReportsItsSlowIngressNodeAfterAnOverload) {
+  check_lag_report_after_overload(
+      R"({"cost_factor": 600, "target": {"roles": ["ingress"], "select": "first", "nodes_per_role": 4}})");
+}
+
+// Unlike a lack of ingress CPU time, this overload refuses the stream in every schedule.
+TEST(StallTest, HeavyStreamReportsItsSlowIngressNodeAfterARefusal) {
+  const bench::Report report = check_lag_report_after_overload(
+      R"({"cost_factor": 100, "target": {"roles": ["decode"], "select": "first", "nodes_per_role": 3}})");
+  EXPECT_GT(report["metrics"]["groups"]["elephant"]["busy_reply_count"], 0);
 }
 
 // The new stream alone takes 70% of an ingress node's port, and the light ones 50%.

@@ -33,6 +33,14 @@ TEST(MovePlannerTest, BriefExcessMovesStreamsOnlyIfItIsUrgent) {
   EXPECT_THAT(run_planner({.excess_fraction = 0.105, .is_urgent = true}, fractions, 500ms), testing::SizeIs(10));
 }
 
+TEST(MovePlannerTest, PlannedMovesWaitInInverseProportionToTheSquareOfTheExcess) {
+  const std::vector<double> fractions(100, 0.01);
+  EXPECT_THAT(run_planner({.excess_fraction = 0.105}, fractions, 7s), testing::IsEmpty());
+  EXPECT_THAT(run_planner({.excess_fraction = 0.105}, fractions, 7500ms), testing::SizeIs(10));
+  EXPECT_THAT(run_planner({.excess_fraction = 0.205}, fractions, 1800ms), testing::IsEmpty());
+  EXPECT_THAT(run_planner({.excess_fraction = 0.205}, fractions, 2100ms), testing::SizeIs(20));
+}
+
 TEST(MovePlannerTest, OverloadedShardWithOnlyLightStreamsShedsThem) {
   EXPECT_THAT(run_planner({.excess_fraction = 0.6, .is_urgent = true}, std::vector(2500, 0.0004), 500ms),
               testing::SizeIs(kLoadControl.max_stream_moves));

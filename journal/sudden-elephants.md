@@ -1,0 +1,56 @@
+# Streams that suddenly become heavy
+
+This continues [avoided-holders.md](avoided-holders.md#sudden-elephants). All figures are single simulated runs.
+
+## Problem
+
+In `sudden_elephants`, three of 4,000 light streams have 200, 240 and 280 Mb/s, and each passes its rate to another stream every 5 to 8 s. A node has 800 Mb/s of ports, and light streams
+use a third of them. The promoted streams' p99 must be 400 ms. It was 1,338 and 2,202 ms on two seeds, and their median chunk took 175 and 216 ms.
+
+An ingress primary sends each byte twice, so the three rates load it to 83, 93 and 103%. Replication comes first, so the route bears the whole deficit: each 28 Mb that the ports lack add 100 ms.
+
+## Where the slowest chunks waited
+
+The guesses were grants, window growth and credit. Those cost little: with no moves at all, a new stream of 200 Mb/s that fits has a p99 of 112 ms, and no run had a busy reply.
+**With moves it had 476 ms.** The waits of traced chunks, the ports' bytes per 100 ms and the balancer's levels per round showed that the remedies compete with the stream for the ports that it lacks.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The primary's own full ports made the stream's entries late, so it hedged them through those ports | 40 Mb/s of hedges, after a saved 50 to 66 Mb at once | While a partition whose rate has jumped has a queue that drains, the shard has no hedge budget |
+| The balancer gave the partition a new backup, to even out what shards receive | Until that is complete, the primary sends each byte three times, and a backfill. Lags grew for seconds. | It keeps its backup, and light copies leave instead. A shard that is congested by what it sends sheds no copies. |
+| Every light partition left the primary, and the budget for their return was spent | Former primaries kept 5 to 45% of a share, and the others had up to 160% when the next stream arrived | Half of the light load stays unless the shard is congested or busy. This replaces the tolerance of a handed-over partition, which had not beaten its absence. |
+| Full ports of a stage were no urgent excess, because the new stream is excess traffic and causes no standing delay. Earlier streams had spent the budget of planned moves. | Two or three such streams shared a decoder for 6 s without a move, and one stayed 2.3 s behind | Network delay beside a heavy stream is urgent |
+| After a handover the controller ignored the new primary's rates until the map showed it | The partition seemed idle, so its former primary counted as slow, and got nothing for 30 s | The estimate follows whichever shard reports the partition |
+
+The first rules alone, on six ingress nodes with one stream of 280 Mb/s that changes every 3 s:
+
+| Switched off | p99, ms |
+| --- | --- |
+| Nothing | 2,303 |
+| Hedges | 1,259 |
+| The excess class (`recovery.pacing`) | 1,085 |
+| Hedges, and moves for what a shard receives | 361 |
+| All three | 314 |
+| Instead, the first three changes and the last; two seeds | 382, 500 |
+
+On the first 17 s of the whole scenario, the fourth change took two seeds from 2,351 and 919 ms to 1,088 and 513. It doubles the stream moves, to 9,000 to 12,000 in 40 s.
+
+## Wrong guesses
+
+- **Without balancing, the ports almost suffice.** The p99 was 2,341 and 5,884 ms, because 3% too little add up for the whole promotion, and hedges made it 8%.
+- **Skipping the heavy partition's hedges is enough.** Any moment in which the rule did not apply spent all that had been saved, so the budget has to be forfeited.
+- **The excess class starves a new stream.** It only looked so while the other causes filled the ports. After the changes, `recovery.pacing = false` gave 551 ms instead of 500.
+
+## Constants that follow from the cost of a move
+
+| Was | Is |
+| --- | --- |
+| A shard's accumulated excess decayed in 2 s, or 4 s at the sink, so that the sink's could reach its threshold | It decays so that a lasting excess of 2% just reaches the cost of a move: in the cost divided by 2%, which is 2 s and 20 s |
+| Urgent moves took 40% of the load at once, and planned ones 20% | A third, which is the part whose replay the [spacing of checkpoints](checkpoints.md) allows for, and half of that |
+| Then 4% and 1% per second | A swap replays 1.3 s of its partition. Urgent swaps may add 5% to the stages' load and planned ones half of that, which is 3.9% and 1.9% per second |
+
+The 5% and the halves are choices, not measurements.
+
+Three bounds of `placement_test` are wider than in 0.3.0, because the balancer tolerates 7% instead of 3%: an imbalance of 1.1 instead of 1.06 is that tolerance plus the 3% by which a move must help.
+With it, the test's new elephant is only 5% beyond the tolerance, which takes a second longer to add up to a move. A node that joins gets up to an eighth of its share in one round instead of a twentieth, which is the urgent
+budget of a shard. Two waits of `MovePlannerTest` are the 80 ms of a planned move divided by the square of their excess, and a test now checks that time from both sides.
