@@ -3,7 +3,8 @@
 # Usage: main_job.sh BUILD_DIRECTORY MODE, where MODE is
 #   off, filling, full: without an archive, with one that fills, or with one that wraps;
 #   query, filter: the last, with a bulk query that never pauses, which takes all packets or lets the nodes select few;
-#   quota: without an archive, and with a further tenant that offers ten times its quota.
+#   quota: without an archive, and with a further tenant that offers ten times its quota;
+#   rotation: without an archive, and with `secret rotate` after the warm-up.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 build=$1
@@ -24,7 +25,7 @@ if sys.argv[1] == "quota":
     scenario["stream_classes"].append(scenario["stream_classes"][0] | limited)
 json.dump(scenario, sys.stdout)
 END
-declare -A limits=([off]=0 [quota]=0 [filling]=100000000000 [full]=1000000000 [query]=1000000000 [filter]=1000000000)
+declare -A limits=([off]=0 [quota]=0 [rotation]=0 [filling]=100000000000 [full]=1000000000 [query]=1000000000 [filter]=1000000000)
 "$build/eagerpipe-bench" run "$directory/scenario.json" --topology bench/topologies/kinsale.json --duration $duration_s \
   --load-scale "$scale" --tmpfs "$directory" --set "packets.limit_bytes=${limits[$mode]}" \
   --report "$directory/report.json" >"$directory/log" 2>&1 &
@@ -40,6 +41,11 @@ if [[ $mode == quota ]]; then
   sleep $((duration_s + 1))
   run_command tenant set limited --rate-mbit-s 0
 fi
+if [[ $mode == rotation ]]; then
+  while is_running && ! run_command tenant list | grep -Eq ' active +[1-9]'; do sleep 0.2; done
+  sleep 7
+  run_command secret rotate && echo -n "rotated; "
+fi
 selection=()
 [[ $mode != filter ]] || selection=(--filter 'udp port 53')
 touch "$directory/sizes"
@@ -54,7 +60,8 @@ mode, directory = sys.argv[1:]
 report = json.load(open(f"{directory}/report.json"))
 metrics = report["metrics"]
 sizes = [int(line) for line in open(f"{directory}/sizes")]
-print(f"{mode}: {metrics['core_seconds_per_gb']:.2f} core-s/GB; {len(sizes)} queries of {sum(sizes) / 1e9:.1f} GB", end="")
+print(f"{mode}: {metrics['core_seconds_per_gb']:.2f} core-s/GB; stall {metrics['max_stall_s']:.2f} s", end="")
+print(f"; {len(sizes)} queries of {sum(sizes) / 1e9:.1f} GB", end="")
 for name in ["small", "elephant"] + ["limited"] * (mode == "quota"):
     group = metrics["groups"][name]
     print(f"; {name} p99 {group['p99_latency_ms'] or float('inf'):.0f} ms, {group['delivered_mbit_s']:.0f} Mb/s, "
