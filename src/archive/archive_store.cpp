@@ -192,8 +192,10 @@ bool ArchiveStore::take_segment(const SegmentIdentity& segment, uint64_t unalloc
     try_change([&] {
       ring_.archive_segment(segment);
       has_free_file = false;
-      // The log overwrites a recycled file without allocating blocks, which keeps its synced writes fast.
-      has_free_file = eraser_.may_recycle(ring_.find_oldest_file()->name) && expire_oldest_file(time_s) &&
+      // The log overwrites a recycled file without allocating blocks, which keeps its synced writes fast. The margin
+      // leaves the index room to grow by a file, which would otherwise delete a segment that the log must then replace.
+      const uint64_t margin_bytes = std::min(2 * kMaxJournalBytes, limits_.max_bytes / 32);
+      has_free_file = eraser_.may_recycle(ring_.find_oldest_file()->name) && expire_oldest_file(time_s, margin_bytes) &&
                       ring_.recycle_oldest_file(segment);
     });
   }
@@ -234,14 +236,14 @@ void ArchiveStore::store_chunks(const StoreChunks& request, uint64_t segment_id,
   publish_status();
 }
 
-bool ArchiveStore::is_over_limit() const {
-  return ring_.get_file_bytes() + index_.get_file_bytes() > limits_.max_bytes ||
+bool ArchiveStore::is_over_limit(uint64_t margin_bytes) const {
+  return ring_.get_file_bytes() + index_.get_file_bytes() + margin_bytes > limits_.max_bytes ||
          files_.get_free_bytes() < reserved_bytes_;
 }
 
-bool ArchiveStore::expire_oldest_file(int64_t time_s) {
+bool ArchiveStore::expire_oldest_file(int64_t time_s, uint64_t margin_bytes) {
   const ArchiveFileStatus* oldest = ring_.find_oldest_file();
-  if (oldest == nullptr || !(is_expired(oldest->time_s, time_s) || is_over_limit())) {
+  if (oldest == nullptr || !(is_expired(oldest->time_s, time_s) || is_over_limit(margin_bytes))) {
     return false;
   }
   status_.expired_bytes += oldest->size;

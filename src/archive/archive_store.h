@@ -78,12 +78,12 @@ class ArchiveStore {
   std::optional<StreamChunk> convert_entry(const Entry& entry, bool is_committed, int64_t time_s) const;
   void add_chunks(const JournalBlock& block, int64_t time_s);
   bool is_journal_full(int64_t time_s) const;
-  bool is_over_limit() const;
+  bool is_over_limit(uint64_t margin_bytes) const;
   bool is_expired(int64_t stored_time_s, int64_t time_s) const {
     return limits_.retention_s > 0 && stored_time_s < time_s - limits_.retention_s;
   }
   /// Returns whether the ring has an oldest file that must leave, and counts it as expired.
-  bool expire_oldest_file(int64_t time_s);
+  bool expire_oldest_file(int64_t time_s, uint64_t margin_bytes = 0);
   void enforce_limits(int64_t time_s);
   void publish_status();
 

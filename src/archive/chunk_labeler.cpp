@@ -40,8 +40,9 @@ class PacketSummarizer {
   }
 
   Bytes finish_filter(size_t max_bytes) {
-    std::optional<FlowFilterBuilder> filter = std::exchange(filter_, std::nullopt);
-    return filter ? std::move(*filter).finish(max_bytes) : Bytes();
+    Bytes bits = filter_ ? std::move(*filter_).finish(max_bytes) : Bytes();
+    filter_.reset();
+    return bits;
   }
 
   CaptureSummary summary{.times = {}};
@@ -271,15 +272,13 @@ ByteView ChunkLabeler::append_label(ByteView metadata, ChunkLabel label) {
   }
   thread_local Bytes labeled;
   thread_local ByteWriter writer(labeled);
-  const auto encode_label = [&] {
-    labeled.assign(metadata.begin(), metadata.end());
-    writer(label);
-  };
-  encode_label();
+  labeled.assign(metadata.begin(), metadata.end());
+  writer(label);
   if ((scan_ || lane_scan_) && label.is_archived()) {
     const size_t max_bytes = kMaxEntryMetadataBytes - labeled.size();
-    label.flow_filter = scan_ ? scan_->finish_filter(max_bytes) : lane_scan_->packets.finish_filter(max_bytes);
-    encode_label();
+    // Such a label ends with its filter, which is still empty.
+    labeled.resize(labeled.size() - sizeof(uint32_t));
+    writer(scan_ ? scan_->finish_filter(max_bytes) : lane_scan_->packets.finish_filter(max_bytes));
   }
   return labeled;
 }

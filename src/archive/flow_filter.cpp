@@ -117,25 +117,44 @@ RecordKind visit_innermost_packets(const CapturedPacket& captured,
   return visit_decoded(decode_captured_packet(captured, packet), packet, visitor);
 }
 
-FlowFilterBuilder::FlowFilterBuilder(size_t chunk_bytes) {
-  // A record has at least 36 bytes, and its flow needs 2.4.
+void FlowFilterBuilder::create_bits(size_t min_bytes) {
   size_t size = kMaxFilterBytes;
-  while (size > kMinFilterBytes && size / 2 >= chunk_bytes / 15) {
+  while (size > kMinFilterBytes && size / 2 >= min_bytes) {
     size /= 2;
   }
   bits_.resize(size);
+  for (const uint64_t hash : listed_hashes_) {
+    set_bits(hash);
+  }
+}
+
+void FlowFilterBuilder::set_bits(uint64_t hash) {
+  visit_bits(hash, bits_.size(), [bits = bits_.data()](size_t index) {
+    bits[index / 8] |= 1U << index % 8;
+    return true;
+  });
 }
 
 void FlowFilterBuilder::insert(uint64_t hash) {
-  if (std::exchange(recent_hashes_[hash % recent_hashes_.size()], hash) != hash || hash == 0) {
-    visit_bits(hash, bits_.size(), [bits = bits_.data()](size_t index) {
-      bits[index / 8] |= 1U << index % 8;
-      return true;
-    });
+  if (bits_.empty()) {
+    if (std::find(listed_hashes_.rbegin(), listed_hashes_.rend(), hash) != listed_hashes_.rend()) {
+      return;
+    }
+    if (listed_hashes_.size() < kMaxListedCount) {
+      return listed_hashes_.push_back(hash);
+    }
+    // A record has at least 36 bytes, and its flow needs 2.4.
+    create_bits(chunk_bytes_ / 15);
+  }
+  if (std::exchange(listed_hashes_[hash % kMaxListedCount], hash) != hash) {
+    set_bits(hash);
   }
 }
 
 Bytes FlowFilterBuilder::finish(size_t max_bytes) && {
+  if (bits_.empty()) {
+    create_bits(3 * listed_hashes_.size());
+  }
   while (bits_.size() > kMinFilterBytes &&
          (bits_.size() > max_bytes || count_halved_bits(bits_) * 100 <= bits_.size() / 2 * 8 * kMaxSetPercent)) {
     halve_filter(bits_);

@@ -2,6 +2,7 @@
 // and the filter are stored data.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include "stages/reassembly/capture_parser.h"
@@ -27,7 +28,7 @@ RecordKind visit_innermost_packets(const CapturedPacket& captured,
 
 class FlowFilterBuilder {
  public:
-  explicit FlowFilterBuilder(size_t chunk_bytes);
+  explicit FlowFilterBuilder(size_t chunk_bytes) : chunk_bytes_(chunk_bytes) {}
 
   void insert(uint64_t hash);
   /// Inserts the flows of the record's innermost packets.
@@ -36,9 +37,17 @@ class FlowFilterBuilder {
   Bytes finish(size_t max_bytes) &&;
 
  private:
+  static constexpr size_t kMaxListedCount = 24;
+
+  /// Creates a filter of at least `min_bytes` with `listed_hashes_`.
+  void create_bits(size_t min_bytes);
+  void set_bits(uint64_t hash);
+
+  size_t chunk_bytes_;
+  /// Most chunks have so few flows that their filter is created at its final size. Otherwise the flows are in `bits_`,
+  /// and these are recent ones by their low bits, whose further packets set no bits.
+  absl::InlinedVector<uint64_t, kMaxListedCount> listed_hashes_;
   Bytes bits_;
-  /// By their low bits. Most packets are of one of these flows, and so set no bits.
-  std::array<uint64_t, 16> recent_hashes_{};
 };
 
 /// An empty `filter` may contain any flow.

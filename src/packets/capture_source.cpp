@@ -11,6 +11,7 @@ using InputState = CaptureReader::InputState;
 
 /// Bounds the descriptors in memory.
 constexpr size_t kMaxStepCount = 16'384;
+constexpr size_t kPrefetchBytes = 8192;
 constexpr size_t kMaxCachedBytes = 256U << 20;
 
 bool has_payload(const ChunkPointer& chunk) {
@@ -210,7 +211,13 @@ void CaptureSource::read_parts(const Step& step, std::span<const ByteView> parts
                                PacketVisitor visitor) {
   CaptureReader& reader = *reader_;
   const auto read_items = [&](ByteView input, InputState state) {
+    const uint8_t* prefetched = input.data();
     for (CaptureReader::Item item; reader.read_item(input, state, item);) {
+      // Another core has received the bytes, and each record's position depends on its predecessor.
+      for (const uint8_t* end = input.data() + std::min(input.size(), kPrefetchBytes); prefetched < end;
+           prefetched += 64) {
+        __builtin_prefetch(prefetched);
+      }
       if (item.outcome == CaptureParser::Outcome::kPacket && step.is_selected) {
         time_ns_ = std::max(time_ns_, item.packet.time_ns);
         const int64_t time_ns = item.packet.time_ns == CapturedPacket::kNoTime ? time_ns_ : item.packet.time_ns;
