@@ -42,7 +42,28 @@ The table has the added CPU time without LTO: the median and range of nine pairs
 | Names, half with a wildcard | 1.0% (0.0 to 3.3) | 18% (17 to 19) |
 | SHA-256 hashes | 1.4% (0.1 to 3.2) | 26% (24 to 34) |
 
-The text form misses the goal at this size: parsing takes 0.13 to 0.19 s once. Sorting is 42% of its time for addresses, and `inet_pton` 17%; a counting sort might save a quarter, which would not be enough.
+The text form missed the goal, because parsing took 0.13 to 0.19 s once. The next table's times are of one busy Zen 5 core.
+
+| Change | Effect on a million entries |
+| --- | --- |
+| Partitions of the keys, each with a counting sort | Addresses 160 to 123 ms, names 201 to 141, hashes unchanged |
+| An IPv4 parser without branches, character classes by vector, no copy of lowercase text | 80 ms for addresses, 120 for networks and 98 for names or hashes |
+| Blocks of lines on up to eight threads | The same CPU time. It also shortens `indicator load`, and `analyze` of a pipe or in lanes. |
+| **The earlier stages run while the list is parsed** | Their output waits, up to 64 MiB. With a second core, the parsing no longer adds to the duration. |
+
+Wrong guess: a fast parser alone would do. The best one still costs a tenth of this analysis. A chunked deque with larger blocks, and a build without GCC's vectorizer, gained nothing.
+Each lane also read the list again, so a list from a pipe had reached only one lane.
+
+`experiments/indicator_cost/measure.py` on an idle Zen 3 VM, with LTO; `analyze` alone takes 0.92 s. These are the medians of four rounds, whose single values vary by 10 points.
+
+| A million | Text, duration | Text, CPU time | Compiled, either |
+| --- | --- | --- | --- |
+| Addresses | 0.3% | 15% | 0% |
+| Networks | 2.7% | 21% | 4% |
+| Names | 7.0% | 20% | 3% |
+| SHA-256 hashes | 8.3% | 23% | 1% |
+
+**On one core, text therefore still misses the goal** for a capture of 1 GB. The cost is fixed, so it is under 10% from 2.3 GB on.
 
 In a cluster of 24 processes with TLS on two cores, under 41 streams of together 260 Mb/s, `indicator load` of a million entries took 1.2 to 2.0 s (six loads).
 All streams had the new version 0.7 to 1.5 s later. The longest gap between a stream's results was 0.45 to 0.54 s, against 0.35 to 0.37 s before.

@@ -88,6 +88,8 @@ could give an event of 190 KB. Review found it; the fuzzers' inputs are too shor
 
 **`ack_reason` is the wire's.** Writing 0 would make all `smb` events equal, with a wrong value. Suricata's `rust/src/smb/dcerpc.rs` copies only `ack_result`
 from a bind acknowledgment, so its `ack_reason` is 0 whatever the server has sent. The 95% goal stays missed for `smb` on that account.
+A second check with `tshark -Y dcerpc.cn_ack_result -T fields -e dcerpc.cn_ack_result -e dcerpc.cn_ack_reason` found result 2 and reason 2 (transfer syntaxes not supported) in all 11 acknowledgments of that capture,
+and no other member of the 7 events differs. The office capture has no difference of any type.
 
 **Fuzzing** found nothing: each of the eight parsers' targets ran 5 minutes on half a core with sanitizers, from the captures' messages. That is only
 34,000 to 92,000 inputs each, because every input also passes the snapshot checks.
