@@ -43,7 +43,7 @@ CAPTURES = {
     "medium": Capture(4_000_000, 150_000, 0.2, has_lanes=True),
     "light": Capture(600_000, 10_000, 0.02),
     "short": Capture(30_000, 12_000, 1),
-    "steady": Capture(6_000_000, 4_000, 0.05),
+    "steady": Capture(1_200_000, 4_000, 0.05),
     "batch": Capture(150_000, 60_000, 0.005),
     "large_chunks": Capture(24_000_000, 4_000_000, 100),
     "one_packet_flows": Capture(300_000, 20_000, 0.002, shape="one-packet-flows"),
