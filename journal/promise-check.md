@@ -593,3 +593,79 @@ The first attempt to reproduce the slow disk restarted the other node only once,
 | --- | --- |
 | `PacesAcrossChunks` | Slightly weaker: it passed with a rate 4.8% too low, where the old limit was 4%, and did not check the second chunk's time. It now checks each chunk within 4 ms, and detects that mutation. |
 | `PacesOnlyNewBytesAfterMove` | Equal for its purpose: it detects a paced resend. It now pins the piece size, but bounds the rate less tightly, which the other test covers. |
+
+## The check before 0.4.0
+
+A model that had written none of the product's code checked it. The earlier scripts are now [`tests/history`](../tests/history/run.py), with what the last check had left out.
+
+### Promises and their checks
+
+| Promise | Check of the recorded history |
+| --- | --- |
+| P1, P2 | Each accepted chunk has one result, in order and equal to that of `analyze`, in `results --follow`, a Python reader, and an `export` that is killed at random. Taps are Python, files, pipes and directories; files and directories are killed and rerun. |
+| P3 | No stall over 10 s, unaffected streams keep 80%, and a rolling restart has no busy reply and no stall over 1 s |
+| P4 | With full buffers or logs there are busy replies, no tap fails, and the consumer gets every result |
+| P5 | The peak of every node's and shard's pool |
+| A pipeline version has one rule set and one indicator set | Each flow's label shows both. They must be those of the command that created the result's version. |
+| `packets` | During and after the faults, by stream, filter or events: the input's records, once and in order, with all that was accepted before the query and none that was not sent. Only after two lost or unavailable nodes, or from a full archive, may some be missing, and the answer must say so. |
+| `cluster recover` | Streams of the partitions that it does not name lose nothing. The others get no wrong or repeated result. |
+| `tenant delete` | No disk has the tenant's marker afterwards |
+
+| Profile | What it adds to TLS, two shards, shared hosts, four lanes and the archive |
+| --- | --- |
+| `defaults` | Default settings but for the archive, one shard, 4,096 partitions, ext4 |
+| `proxy` | Three quarters of the taps, two readers and half of the queries pass two HAProxy processes, which fail too |
+| `disks` | Empty, old, corrupt and full disks, removed nodes, other shard counts, slow holders |
+| `power_loss` | Of one host or of all, etcd included |
+| `full_buffers` | Pools of 8 MiB, 600 further streams, and a slow role |
+| `full_logs` | Logs and archives of 8 MiB per shard, and an exporter that is away for up to 25 s |
+| `recover` | Two holders of a role lose their disks |
+| `control` | No TLS and no shared hosts; no controller or etcd for 18 s, aborts, tenant deletions, secret rotations |
+| `throughput`, `rolling_restart` | The other two limits of P3 |
+
+A **power loss** stops the processes, shuts their ext4 loop devices down without flushing the journal or the page cache, and mounts them again. It does not model a device's volatile cache or a torn
+sector, which only the simulator has. The taps' spools and the export directory keep their power.
+
+Not checked: the events of a directory's stream (only its packet count) and its packets, the completeness of aborted streams and of those in a recovered partition, stalls in the two overloaded
+profiles, interfaces, PCAP-over-IP and PostgreSQL.
+
+**The checker can fail.** After each run that passes, it must find 13 kinds of violations that are planted in that history. With `fsync` and `fdatasync` replaced by no-ops in ingress and sink, and buffered writes,
+the first power loss lost partitions and the run failed. The same seed passed with buffered writes and real syncs.
+
+### Wrong first attempts
+
+- **Two clusters on four cores that builds also used** got a tenth of a core, and stalled for minutes. `nice` counts only within a session. One cluster needs three cores. With less, it can stay
+  collapsed for as long as the shortage lasts, because elections and TLS handshakes add to the load: 57 s in one run, and over 190 s in four. None of those runs had a wrong result, but some chunks had none by their end.
+  A run now reports its scheduler's delay.
+- **24 bulk streams do not fill a pool.** Their windows shrink, and the peak was 31% of the limit. 600 streams reach 49%, of the 55% that a stage's input may take.
+- **A stall of 13.5 s** spanned a power loss of all nodes and the next round's failure, 9.4 s later. Such a round now lasts 10 s longer.
+- **Exit status 11 of `packets`** first counted as a violation whenever only one node was down. The command cannot always know that it has everything, so the check now compares the packets themselves.
+
+### Findings before the final commit
+
+| Finding | State |
+| --- | --- |
+| The Python client refused an analyst's credential for results, which the manual allows | Fixed |
+| `packets` reported three chunks of an open stream as `unavailable` without any failure, once in about 1,500 queries. They were accepted during the query: a slow node listed its chunks later than the others. | FINDING2 |
+| With one node down, `packets` no longer noticed that another's archive had been enabled later or deleted (found by reading) | FINDING3 |
+| The rule that leaves speculative credit to light links also limits one tenant's distant link to a fifth of the reserve, instead of a third. Without it, the simulated `distant_tap` carried 1.83 instead of 1.19 Gb/s with 256 MiB (one run of 5 s). | FINDING4 |
+
+### Second readings
+
+| Subject | Verdict |
+| --- | --- |
+| Speculative credit | It only lowers a grant that nobody has requested, so P5 and I2 hold. Its cost is above. |
+| Barriers batched by the log's age | They wait at most 100 ms, after at least 1 s. A barrier for lack of space is not batched. |
+| The rewritten `HolderHealthTest` | Six of ten mutations of `holder_health.cpp` passed it. Each now fails a new test. |
+| `HolderThatNoPeerCanConnectTo` | It passed for any unhealthy status. It requires the reason again. |
+| Snapshots of the log | A simulator build that wrote them without pause, in parts of 500 bytes, compared each start with a full replay: 342 of 342 were equal, in 2,000 schedules. |
+| `BacklogOfAFailoverYields`, with 0.97 instead of 0.95 | Stricter for the product, and looser for its control, which must still differ by as much |
+
+### Expected failures that had begun to pass
+
+| Test | Other seeds | Change |
+| --- | --- | --- |
+| `SuddenIngressCpuOverload` | At most 8.6 s in 48 | Deleted with its known issue; `IngressCpuOverloadStarvesNoStream` has the scenario |
+| `StreamsThatFourFaultsSpare` | 0.90 to 1.00 in 8 | `GeneratedScenarioTest` requires the 80% again |
+| `CrashBesideAHolderWithVerySlowPorts` | 9 of 16 fail, and 10 of 10 with ports at 1% | Ports at 1% |
+| `SmallLogsOnSlowDisks` | None of 16 fails with 300 ms per write, and 6 of 10 with 600 ms | 600 ms |
