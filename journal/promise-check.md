@@ -646,9 +646,10 @@ the first power loss lost partitions and the run failed. The same seed passed wi
 | Finding | State |
 | --- | --- |
 | The Python client refused an analyst's credential for results, which the manual allows | Fixed |
-| `packets` reported three chunks of an open stream as `unavailable` without any failure, once in about 1,500 queries. They were accepted during the query: a slow node listed its chunks later than the others. | FINDING2 |
-| With one node down, `packets` no longer noticed that another's archive had been enabled later or deleted (found by reading) | FINDING3 |
-| The rule that leaves speculative credit to light links also limits one tenant's distant link to a fifth of the reserve, instead of a third. Without it, the simulated `distant_tap` carried 1.83 instead of 1.19 Gb/s with 256 MiB (one run of 5 s). | FINDING4 |
+| `packets` reported three chunks of an open stream as `unavailable` without any failure, once in about 1,500 queries. They were accepted during the query: a slow node listed its chunks later than the others. | Fixed by a second listing |
+| With one node down, `packets` no longer noticed that another's archive had been enabled later or deleted (found by reading) | A stated limit |
+| In one of three rolling restarts, a new Python stream's first result took **1.1 s**: 0.4 s to open it and 0.7 s for its chunk, during an ingress node's drain | Not traced. Simulations shared its cores. Another run's longest stall was 0.62 s, and the third was one of the starved ones. |
+| The rule that leaves speculative credit to light links also limits one tenant's distant link to a fifth of the reserve, instead of a third. Without it, the simulated `distant_tap` carried 1.83 instead of 1.19 Gb/s with 256 MiB (one run of 5 s). | Unchanged; the default pool of ingress was doubled instead |
 
 ### Second readings
 
@@ -660,6 +661,8 @@ the first power loss lost partitions and the run failed. The same seed passed wi
 | `HolderThatNoPeerCanConnectTo` | It passed for any unhealthy status. It requires the reason again. |
 | Snapshots of the log | A simulator build that wrote them without pause, in parts of 500 bytes, compared each start with a full replay: 342 of 342 were equal, in 2,000 schedules. |
 | `BacklogOfAFailoverYields`, with 0.97 instead of 0.95 | Stricter for the product, and looser for its control, which must still differ by as much |
+| `MoveBudgetTest`, with 5.8% of the partitions per second instead of 4% | Looser, with the budget that it tests. No guarantee depends on it. |
+| `HeavyStreamReportsItsSlowIngressNode...` | Two tests instead of a search for a seed; equal |
 
 ### Expected failures that had begun to pass
 
@@ -667,5 +670,7 @@ the first power loss lost partitions and the run failed. The same seed passed wi
 | --- | --- | --- |
 | `SuddenIngressCpuOverload` | At most 8.6 s in 48 | Deleted with its known issue; `IngressCpuOverloadStarvesNoStream` has the scenario |
 | `StreamsThatFourFaultsSpare` | 0.90 to 1.00 in 8 | `GeneratedScenarioTest` requires the 80% again |
+| `FailoverOfOverloadedIngressPorts` | At most 9.7 s in 8, and 8.8 s in 10 on a later commit | An ordinary test |
+| `FailureBesideNearlyFullStagePorts`, `DiskThatSlowsDownAtTheWrap` | About one in three fails | Unchanged, so they are skipped in some commits |
 | `CrashBesideAHolderWithVerySlowPorts` | 9 of 16 fail, and 10 of 10 with ports at 1% | Ports at 1% |
 | `SmallLogsOnSlowDisks` | None of 16 fails with 300 ms per write, and 6 of 10 with 600 ms | 600 ms |

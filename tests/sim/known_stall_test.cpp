@@ -134,7 +134,7 @@ TEST(KnownIssue, CrashBesideAHolderWithVerySlowPortsKeepsTheStallLimit) {
 }
 
 // The ingress ports are over 90% busy before the fault.
-TEST(KnownIssue, FailoverOfOverloadedIngressPortsKeepsTheStallLimit) {
+TEST(StallTest, FailoverOfOverloadedIngressPortsKeepsTheStallLimit) {
   constexpr std::string_view kPatch = R"({
     "duration_s": 20, "drain_timeout_s": 90, "partition_count": 128,
     "nodes": {"ingress": {"count": 6, "port_rates_mbit_s": [12, 12, 12, 12], "log_limit_bytes": 1073741824}},
@@ -144,7 +144,7 @@ TEST(KnownIssue, FailoverOfOverloadedIngressPortsKeepsTheStallLimit) {
     "faults": [
       {"at_s": 9, "action": "pause_node", "target": {"roles": ["ingress"], "select": "busiest_never_failed"}}]})";
   const double stall_s = run_patched_scenario(kPatch)["metrics"]["max_stall_s"];
-  expect_timing_dependent_failure([&] { EXPECT_LE(stall_s, 10); });
+  EXPECT_LE(stall_s, 10);
 }
 
 // Each result is one line, which exceeds a sink's log.
