@@ -54,7 +54,7 @@ The text form missed the goal, because parsing took 0.13 to 0.19 s once. The nex
 Wrong guess: a fast parser alone would do. The best one still costs a tenth of this analysis. A chunked deque with larger blocks, and a build without GCC's vectorizer, gained nothing.
 Each lane also read the list again, so a list from a pipe had reached only one lane.
 
-`experiments/indicator_cost/measure.py` on an idle Zen 3 VM, with LTO; `analyze` alone takes 0.92 s. These are the medians of four rounds, whose single values vary by 10 points.
+`experiments/indicator_cost/measure_indicator_cost.py` on an idle Zen 3 VM, with LTO; `analyze` alone takes 0.92 s. These are the medians of four rounds, whose single values vary by 10 points.
 
 | A million | Text, duration | Text, CPU time | Compiled, either |
 | --- | --- | --- | --- |
