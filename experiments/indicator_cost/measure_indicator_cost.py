@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Prints what a million indicators of each kind add to `analyze` of 1 GB, as text and compiled.
 
-Usage: measure.py PROGRAM [ROUND_COUNT]. It needs 1.3 GB in TMPDIR. journal/indicator-sets.md has the results.
+Usage: measure_indicator_cost.py PROGRAM [ROUND_COUNT]. It needs 1.3 GB in TMPDIR.
+journal/indicator-sets.md has the results.
 """
 
 import ipaddress

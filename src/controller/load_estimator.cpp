@@ -38,8 +38,8 @@ void LoadEstimator::update(const RoleView& view, const std::vector<PartitionInfo
   const double gain = 1 - compute_decay(kLoadControl.partition_smoothing_time);
   smoothed_total_rate_ = std::lerp(smoothed_total_rate_, total_rate, gain);
   // The average never reaches the rate of an idle role.
-  load_.is_falling = smoothed_total_rate_ > kLoadControl.negligible_bytes_per_s &&
-                     total_rate < kMinSteadyRatio * smoothed_total_rate_;
+  load_.is_falling =
+      smoothed_total_rate_ > kLoadControl.negligible_bytes_per_s && total_rate < kMinSteadyRatio * smoothed_total_rate_;
   // A new heavy partition lowers the relative load of all others, which is no ripple of theirs.
   double smoothed_sum = 0;
   double deviation_sum = 0;
