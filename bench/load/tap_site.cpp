@@ -34,7 +34,9 @@ TapSite::TapSite(ClientThread& thread, const Scenario& scenario, uint32_t site, 
     : thread_(thread),
       delay_(from_seconds(delay_ms / 1e3)),
       pool_(kPoolBytes, false),
-      transport_(thread.get_loop(), thread.add_tls(*this), pool_, {}, credential),
+      transport_(thread.get_loop(), thread.add_tls(*this), pool_,
+                 {.tick_offset = from_seconds(Random(scenario.seed, "tap clock", site).draw_uniform({0, 1}))},
+                 credential),
       client_(thread.get_loop(), pool_, transport_, thread.get_map(), make_tap_settings(scenario.taps)) {
   bool needs_emulator = delay_ms > 0;
   for (const Fault& fault : scenario.faults) {

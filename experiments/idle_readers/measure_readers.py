@@ -7,6 +7,8 @@ import os
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 MEASUREMENT_S = 8
@@ -19,36 +21,47 @@ def read_cpu_s(process_ids: list[int]) -> float:
     return sum(int(fields[11]) + int(fields[12]) for fields in rows) / os.sysconf("SC_CLK_TCK")
 
 
-def measure_cores(process_ids: list[int], delay_s: float) -> float:
-    time.sleep(delay_s)
-    start_cpu_s = read_cpu_s(process_ids)
+def measure_ratio(label: str, sink_ids: list[list[int]]) -> float:
+    """Returns the CPU time of the first cluster's sinks, relative to that of the second's."""
+    start_cpu_s = [read_cpu_s(process_ids) for process_ids in sink_ids]
     time.sleep(MEASUREMENT_S)
-    return (read_cpu_s(process_ids) - start_cpu_s) / MEASUREMENT_S
+    cores = [(read_cpu_s(ids) - start_s) / MEASUREMENT_S for ids, start_s in zip(sink_ids, start_cpu_s, strict=True)]
+    print(f"{label}: {cores[0]:.3f} sink cores, and {cores[1]:.3f} in the control", flush=True)
+    return cores[0] / cores[1]
 
 
-def measure_readers(program: Path, readers_program: Path, directory: Path) -> None:
-    cluster, capture = directory / "cluster", directory / "capture.pcap"
-    subprocess.run([program, "generate", "--bytes", "20MB", capture], check=True)
-    inputs = [directory / f"stream-{index}.pcap" for index in range(200)]
-    for path in inputs:
-        os.link(capture, path)
+@contextmanager
+def run_loaded_cluster(program: Path, cluster: Path, inputs: list[Path]) -> Iterator[list[int]]:
+    """Yields the process identifiers of the sinks."""
     subprocess.run([program, "up", "--detach", "--cluster", cluster], check=True)
     tap = subprocess.Popen([program, "send", "--cluster", cluster, "--chunk-bytes=2500", "--rate-mbit-s=0.5", *inputs])
     try:
         nodes = json.loads((cluster / "cluster.json").read_text())["nodes"]
-        sink_ids = [node["pid"] for node in nodes if node["role"] == "sink"]
-        cores_before = measure_cores(sink_ids, 8)
-        with subprocess.Popen([readers_program, "--cluster", cluster]) as readers:
-            cores = measure_cores(sink_ids, SETTLING_S)
-            assert readers.poll() is None, f"the readers have exited with {readers.returncode}"
-            readers.kill()
-        cores_after = measure_cores(sink_ids, 3)
+        yield [node["pid"] for node in nodes if node["role"] == "sink"]
     finally:
         tap.kill()
         subprocess.run([program, "down", "--cluster", cluster], check=True)
-    added_fraction = 2 * cores / (cores_before + cores_after) - 1
-    print(f"sink cores: {cores_before:.3f} before, {cores:.3f} with readers, {cores_after:.3f} after")
-    print(f"the readers add {added_fraction:.1%}")
+
+
+def measure_readers(program: Path, readers_program: Path, directory: Path) -> None:
+    """The sinks' CPU time grows as their logs fill, so a cluster of the same age without readers is the control."""
+    capture = directory / "capture.pcap"
+    subprocess.run([program, "generate", "--bytes", "20MB", capture], check=True)
+    inputs = [directory / f"stream-{index}.pcap" for index in range(200)]
+    for path in inputs:
+        os.link(capture, path)
+    with (
+        run_loaded_cluster(program, directory / "cluster", inputs) as sink_ids,
+        run_loaded_cluster(program, directory / "control", inputs) as control_ids,
+    ):
+        time.sleep(4)
+        base_ratio = measure_ratio("before", [sink_ids, control_ids])
+        with subprocess.Popen([readers_program, "--cluster", directory / "cluster"]) as readers:
+            time.sleep(SETTLING_S)
+            ratios = [measure_ratio("with readers", [sink_ids, control_ids]) for _ in range(3)]
+            assert readers.poll() is None, f"the readers have exited with {readers.returncode}"
+            readers.kill()
+    print("the readers add", ", ".join(f"{ratio / base_ratio - 1:.1%}" for ratio in ratios))
 
 
 def main() -> None:

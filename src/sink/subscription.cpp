@@ -153,6 +153,7 @@ void Subscription::start_reading(const PartitionCursor& cursor) {
   }
   const ResultPartition* partition = find_partition(cursor);
   UnprovedRead& read = unproved_reads_[cursor.partition];
+  read.unlink();
   read.subscription = this;
   read.request_time = sink_.get_log().request_leadership_proof(cursor.partition);
   read.unknown_index = partition == nullptr ? cursor.index : 0;

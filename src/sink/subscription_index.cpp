@@ -66,13 +66,13 @@ void SubscriptionIndex::visit_backlogged(Visitor visitor) {
 }
 
 void SubscriptionIndex::handle_leadership_proof(PartitionId partition, TimePoint request_time) {
-  unproved_reads_[partition].drain([&](Subscription::UnprovedRead& read) {
+  for (WaitList<Subscription::UnprovedRead>& reads = unproved_reads_[partition]; !reads.empty();) {
+    Subscription::UnprovedRead& read = reads.pop();
     if (read.request_time > request_time) {
-      wait_for_proof(partition, read);
-    } else {
-      read.subscription->handle_leadership_proof(partition);
+      return reads.push_front(read);
     }
-  });
+    read.subscription->handle_leadership_proof(partition);
+  }
 }
 
 void SubscriptionIndex::review_consumers(uint64_t min_consumer_id) {

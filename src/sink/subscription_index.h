@@ -54,7 +54,7 @@ class SubscriptionIndex {
   absl::flat_hash_map<std::string, Readers> readers_by_tenant_;
   std::map<uint64_t, Readers> readers_by_consumer_;
   WaitList<Subscription> backlogged_subscriptions_;
-  /// By partition.
+  /// By partition, in the order of their request times.
   std::vector<WaitList<Subscription::UnprovedRead>> unproved_reads_;
 };
 

@@ -78,6 +78,10 @@ class InputCredit {
   bool is_low() const {
     return request_ > limit_ || get_promised_bytes() < std::min(window_bytes_, granted_bytes_) / 2;
   }
+  /// The peer has asked for no credit, and recently for no more than its standing credit.
+  bool is_light() const {
+    return request_ <= limit_ && !reclaim_age_ && window_bytes_ <= reserve_.get_standing_bytes();
+  }
   /// The peer needs credit, and the reserve has none for it.
   bool is_waiting() const { return is_waiting_; }
   /// Raises the limit as far as the window and the reserve allow; returns whether it changed. `queued_bytes` are the

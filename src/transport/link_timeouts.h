@@ -8,6 +8,8 @@ namespace eagerpipe::transport {
 /// The period of delayed acknowledgments and failure checks while any link has unfinished work. All links share one
 /// timer, so they share its wake-up.
 inline constexpr Duration kTickInterval = 40ms;
+/// The period while none has.
+inline constexpr Duration kIdleTickInterval = 6 * kTickInterval;
 inline constexpr Duration kHandshakeTimeout = 5s;
 
 /// The longest recent wait that ended with an answer.

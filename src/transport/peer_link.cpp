@@ -95,6 +95,7 @@ PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths, 
       inbound_(context, input_reserve_, credit_, account_.get(), control_, flush_task_, notify_task_, peer_name_),
       sender_(context, paths_, hello_.has_checksums, control_, outbound_),
       last_receive_time_(context.loop.get_time()) {
+  context_.dormancy_end_times.emplace_back();
   context_.request_tick();
 }
 
@@ -306,7 +307,7 @@ void PeerLink::on_read_end(Connection& connection) {
   if (state_ == State::kOpen) {
     inbound_.notify_handlers();
   }
-  if (is_status_urgent_ || credit_.is_low() || sender_.has_backlog()) {
+  if (is_status_urgent_ || is_credit_urgent() || sender_.has_backlog()) {
     flush_task_.schedule();
   }
 }
@@ -378,7 +379,7 @@ FrameHeader PeerLink::create_status() {
 }
 
 bool PeerLink::has_urgent_output() const {
-  return state_ != State::kOpen || is_status_urgent_ || credit_.is_low() || inbound_.has_urgent_reports() ||
+  return state_ != State::kOpen || is_status_urgent_ || is_credit_urgent() || inbound_.has_urgent_reports() ||
          sender_.has_urgent_output() ||
          std::ranges::any_of(paths_, [](const Path& path) { return path.due_flags != 0; });
 }
@@ -415,7 +416,7 @@ bool PeerLink::delay_flush(Duration interval) {
 }
 
 void PeerLink::flush_or_delay() {
-  dormancy_end_time_ = {};
+  end_dormancy();
   prefetch();
   const Duration interval = get_batch_interval();
   sender_.set_batch_interval(interval);
@@ -432,7 +433,7 @@ void PeerLink::flush_or_delay() {
 }
 
 void PeerLink::flush() {
-  dormancy_end_time_ = {};
+  end_dormancy();
   if (state_ == State::kClosed) {
     return control_.clear();
   }
@@ -539,6 +540,7 @@ void PeerLink::check_tenant_limits(Duration elapsed) {
 }
 
 bool PeerLink::tick(Duration elapsed) {
+  end_dormancy();
   timeouts_.tick(elapsed);
   if (state_ == State::kOpen) {
     tick_credit(elapsed);
@@ -563,10 +565,27 @@ bool PeerLink::tick(Duration elapsed) {
   }
   const bool is_busy = state_ != State::kOpen || is_awaiting_answer() || credit_.is_waiting() ||
                        sender_.has_backlog() || receiver_.get_kept_data_bytes() > 0;
-  if (is_accepted() && get_ping_backoff() > 0s && !is_busy && outbound_.is_idle()) {
-    dormancy_end_time_ = compute_ping_time();
+  if (!is_busy && is_accepted() && outbound_.is_idle()) {
+    start_dormancy();
   }
   return is_busy;
+}
+
+bool PeerLink::is_light_tap_of_many() const {
+  constexpr size_t kManyLinkCount = 256;
+  return context_.dormancy_end_times.size() > kManyLinkCount && hello_.service == Service::kTap && is_accepted() &&
+         credit_.is_light();
+}
+
+void PeerLink::start_dormancy() {
+  TimePoint& end_time = context_.dormancy_end_times[index_];
+  if (get_ping_backoff() > 0s) {
+    end_time = compute_ping_time();
+  } else if (is_light_tap_of_many() && inbound_.get_queued_bytes() == 0) {
+    // The link gets as many ticks as on an idle shard.
+    end_time = context_.loop.get_time() + kIdleTickInterval;
+  }
+  is_dormant_ = end_time != TimePoint();
 }
 
 void PeerLink::renew_credential() {

@@ -36,8 +36,10 @@ class PeerLink final : private ConnectionHandler {
 
   /// Sends what is delayed and checks timeouts. Returns whether it needs the next tick soon.
   bool tick(Duration elapsed);
-  /// Whether a tick would have nothing to do.
-  bool is_dormant(TimePoint now) const { return now < dormancy_end_time_; }
+  /// Moves the link to a lower `index` of ShardContext::dormancy_end_times, to which its constructor has appended.
+  void set_index(size_t index) {
+    context_.dormancy_end_times[index] = context_.dormancy_end_times[std::exchange(index_, index)];
+  }
   /// Continues what waited for the pool.
   void serve_waiting();
   void flush();
@@ -124,9 +126,21 @@ class PeerLink final : private ConnectionHandler {
   bool extend_control_handshake();
   bool is_awaiting_answer() const;
 
-  /// The next ping of an idle reader's link. Any input or output clears it.
-  TimePoint dormancy_end_time_;
+  /// Whether this is the accepting side of one of so many taps that their fixed costs matter, and it sends little.
+  bool is_light_tap_of_many() const;
+  bool is_credit_urgent() const { return credit_.is_low() && !is_light_tap_of_many(); }
+  /// Follows a tick that has left no work.
+  void start_dormancy();
+  /// Follows any input or output.
+  void end_dormancy() {
+    if (std::exchange(is_dormant_, false)) {
+      context_.dormancy_end_times[index_] = {};
+    }
+  }
+
   ShardContext& context_;
+  size_t index_ = context_.dormancy_end_times.size();
+  bool is_dormant_ = false;
   /// On the connecting side, the template of each connection's Hello.
   Hello hello_;
   InputReserve& input_reserve_;

@@ -52,7 +52,7 @@ void PeerLink::record_input(Path& path) {
   const TimePoint now = context_.loop.get_time();
   timeouts_.record_answer_delay(std::max(silence_duration_, now - path.partial_input_time.value_or(now)));
   last_receive_time_ = now;
-  dormancy_end_time_ = {};
+  end_dormancy();
   has_heard_peer_ = true;
   path.partial_input_time.reset();
   if (!path.is_established()) {

@@ -106,7 +106,7 @@ ShardContext::~ShardContext() {
 void ShardContext::request_tick(Duration interval) {
   const TimePoint now = loop.get_time();
   if (next_tick_time > now + interval) {
-    next_tick_time = now + interval - now.time_since_epoch() % interval;
+    next_tick_time = now + interval - (now.time_since_epoch() + settings.tick_offset) % interval;
     tick_timer.start_at(next_tick_time);
   }
 }

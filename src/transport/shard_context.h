@@ -107,6 +107,9 @@ struct ShardContext {
   /// How late recent ticks have been while the loop was saturated.
   Duration tick_delay{};
 
+  /// One per link. Until then it gets no ticks. This array saves a cache miss for each such link and tick.
+  std::vector<TimePoint> dormancy_end_times;
+
   TimePoint next_tick_time = TimePoint::max();
   Timer tick_timer;
   Task serve_task;

@@ -13,13 +13,13 @@ namespace eagerpipe {
 
 using transport::Connection;
 using transport::Hello;
+using transport::kIdleTickInterval;
 using transport::kTickInterval;
 using transport::PeerLink;
 using transport::Welcome;
 
 namespace {
 
-constexpr Duration kIdleTickInterval = 6 * kTickInterval;
 constexpr double kSaturatedUtilization = 0.9;
 /// A loop without idle time may still keep up, with larger batches.
 constexpr Duration kSaturatedReadDelay = 20ms;
@@ -128,8 +128,10 @@ class Transport::Implementation {
     context.tenant_accounts.tick();
     handshakes.tick(elapsed);
     bool is_busy = handshakes.get_connection_count() > 0;
-    for (const auto& link : links) {
-      is_busy = (!link->is_dormant(now) && link->tick(elapsed)) || is_busy;
+    // Only a tick reclaims the credit of a dormant link.
+    const bool is_credit_scarce = context.input_reserve.has_waiting_links();
+    for (size_t i = 0; i < links.size(); ++i) {
+      is_busy = ((is_credit_scarce || context.dormancy_end_times[i] <= now) && links[i]->tick(elapsed)) || is_busy;
     }
     if (is_busy || !links.empty()) {
       context.request_tick(is_busy ? kTickInterval : kIdleTickInterval);
@@ -147,15 +149,20 @@ class Transport::Implementation {
   void collect_garbage() {
     context.discarded_connections.clear();
     handshakes.collect_garbage();
-    for (auto& link : links) {
-      if (link->is_destroyable()) {
-        if (link->is_accepted()) {
-          accepted_links_.erase(link->get_hello().link_id);
-        }
-        link.reset();
+    size_t kept_count = 0;
+    for (size_t i = 0; i < links.size(); ++i) {
+      if (!links[i]->is_destroyable()) {
+        links[i]->set_index(kept_count);
+        std::swap(links[i], links[kept_count++]);
+        continue;
       }
+      if (links[i]->is_accepted()) {
+        accepted_links_.erase(links[i]->get_hello().link_id);
+      }
+      links[i].reset();
     }
-    std::erase(links, nullptr);
+    links.resize(kept_count);
+    context.dormancy_end_times.resize(kept_count);
   }
 
   absl::flat_hash_map<uint64_t, PeerLink*> accepted_links_;

@@ -37,6 +37,9 @@ struct TransportSettings {
   uint64_t recovery_max_percent = 45;
   /// A peer that opens more channels loses its link.
   uint64_t max_channels_per_link = 100'000;
+  /// Shifts the transport's periodic work. It is no setting of a node: a load generator emulates separate clocks with
+  /// it.
+  Duration tick_offset{};
 
   void visit_settings(SettingVisitor& visitor);
 };
