@@ -8,7 +8,7 @@
 #include "bench/load/payload_source.h"
 #include "bench/load/run_clock.h"
 #include "bench/scenario/chunk_schedule.h"
-#include "client/tap_client.h"
+#include "client/tap_stream.h"
 
 namespace eagerpipe::bench {
 

@@ -4,7 +4,7 @@
 #include <list>
 
 #include "client/consumer_client.h"
-#include "client/tap_client.h"
+#include "client/tap_stream.h"
 #include "routing/map_client.h"
 #include "sim/cluster/history.h"
 

@@ -6,7 +6,7 @@
 #include "capture/capture_scanner.h"
 #include "client/stall_monitor.h"
 #include "client/stream_checksum.h"
-#include "client/tap_client.h"
+#include "client/tap_stream.h"
 #include "client_api/background_loop.h"
 #include "client_api/clamp_duration.h"
 #include "eagerpipe/client.h"

@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "client/tap_client.h"
+#include "client/tap_stream.h"
 #include "lanes/lane_splitter.h"
 
 namespace eagerpipe {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/tap_client.h"
+#include "client/tap_stream.h"
 #include "tap/sender_options.h"
 
 namespace eagerpipe {

@@ -1,5 +1,4 @@
-#include "client/tap_client.h"
-
+#include "client/tap_stream.h"
 #include "tests/client/client_fixture.h"
 
 namespace eagerpipe {
