@@ -82,6 +82,26 @@ took nine of 14 ingress nodes for cut off. A shard now runs its clients' handsha
 All at once, every stream flowed after 11 s. **The p99 is not kept,** but both runs with 30,000 sites are invalid: the load generator's p99 delay was 54 and 655 ms, because its threads apply each map for 250 sites.
 At once, a shard still had four connections per tap for some seconds.
 
+## The fixed costs of a link
+
+With one chunk per tap and second, and 1,000 taps per shard, the simulator counted these per chunk. On real nodes the ticks took about a tenth of such a shard's time.
+
+| | Messages to ingress | From it | Ticks of the link |
+| --- | --- | --- | --- |
+| Before | 3.6 | 3.0 | 25 |
+| With all three changes below | 2.7 | 2.0 | 5.3 |
+
+- On a shard with over 256 links, a light tap's link without work is ticked every 240 ms, as on an idle shard. Whether it is due is in an array, so a skipped link costs no cache miss.
+- Such a link's credit grant waits for the chunk's reply. That saves only 0.1 messages, because half of the chunks exceed the standing credit of 16 kB and ask for more.
+- **Not adopted:** a tap with nothing unaccepted pings after 1.2 s, which saves a message each way (`experiments/deferred_pings`). It changes the timing of every tap's link, and was not checked against the scenarios of slow nodes.
+
+The load generator's sites now tick at different instants, as separate machines do.
+
+**The aim is still missed: no run with 30,000 sites is valid.** On one 32-vCPU VM, `kinsale` with TLS at 6 Gb/s had a p99 of 43 ms for small streams and 88 ms for elephants with 40 sites, and used 15 cores.
+With 30,000 sites and all three changes, **it collapsed**, whether they connected within 8 s or at once: after 20 s, 14% and 9% of the due chunks were accepted, and the machine was saturated. One run each, without a profile or a run of the earlier build.
+The suspect is the handshakes: the load generator's 128 threads verify 30,000 certificates at a higher priority than the nodes, and a starved shard makes its taps search. The 55 machines above absorbed that.
+A run with a ramp of a minute would tell the steady state from the start.
+
 ## Paused controllers
 
 A paused controller's kernel accepts connections. Each node tried it on four ports every 1.9 s, which filled its accept queue with closed connections.
@@ -92,3 +112,6 @@ The search among peers for a newer map slows down to one attempt per minute, unt
 With 400 real taps and paused controllers, the whole cluster then opened 28 connections per second instead of 142. Once a node's three sources shared the eight quick attempts, it opened 19, against an aim of 20,
 and the holders' CPU time did not rise, instead of by 50% (one run each).
 With 30,000 sites, 35 s without controllers caused 20 new connections per second, nearly all on one starved tap machine. Five minutes ran only before these changes: no stream was refused, and 470 connections opened per second.
+
+Five minutes then ran with 100 `send` processes, on two cores of an overloaded machine. All kept running, and ended with 100 sockets, all of which they had at the start. They opened 104 others meanwhile, sampled every 2 s, which is
+0.003 per tap and second; the whole cluster opened 14.5 per second, and the holders' CPU time did not rise. With 400 taps beside six simulators on those cores, they opened 4,088 and kept only 257 of 878: a starved node still makes its taps search.

@@ -38,3 +38,14 @@ each holder of its partitions, which adds none for a reader of all. The simulate
 
 `experiments/idle_readers` repeats the measurement on an idle 32-vCPU VM: 0.364 cores before, 0.481 with the readers, and 0.494 after them. That is 12% above the mean again, **so the aim is not shown.**
 The sinks' time without readers drifts by more than that within the run.
+
+## A control of the same age
+
+The experiment now runs a second cluster without readers beside the first, which removes that drift. Two costs were cut before: a tick no longer touches a dormant link, and a leadership proof no longer
+visits the readers that wait for a later one (4% of the sinks' time while 3,000 resubscribed).
+
+**The aim is missed: 3,000 readers add 20, 25 and 23%,** or 0.10 to 0.12 cores, in three samples of one run. Other cores of that VM were filling 80 GB of tmpfs meanwhile. 300 `results --follow` processes added 18% within 5 s of their start.
+
+The cost is that of links which are not dormant. In profiles on an overloaded machine, 500 readers added no function with over 0.4% of the samples. With 3,000, the links' ticks took 30%, even 70 s after the first had connected,
+and the sinks had unfinished handshakes. Why those links stay awake is not known. The suspect is the experiment, whose one thread serves 9,000 links and may answer late. A handover of a sink partition also wakes every reader for 15 s.
+Readers in several processes on idle cores would tell.

@@ -81,7 +81,7 @@ With [packed entries](cold-entries.md), 8.7 GB of 6 kB entries took 1.47, 1.57 a
 1.25, 1.03 and 1.15 s. That extrapolates to 5 s for 40 GB on one shard, so the goal is still missed. The kernel has 30% of what remains, and packing 25%.
 
 On an idle 32-vCPU VM, with 4,096 partitions on one shard, 4 GB of 6 kB entries took 0.66 to 0.80 s and 34 bytes each, and 40 GB took **5.5, 6.3 and 5.5 s** and 22 bytes each. That is all CPU time, and no function has 8% of it.
-Three seconds need two shards, or a stored checkpoint of the packed runs. The scrubber then read 66 MB/s, or 5.7 TB per day.
+[Snapshots](log-snapshots.md) have since cut that to 1.2 s. The scrubber then read 66 MB/s, or 5.7 TB per day.
 
 Two fixed costs showed only once the payloads were no longer read. On a busy virtual disk, with 33 files:
 

@@ -38,6 +38,19 @@ Tests compare it with the running log after 60 restarts, and with a full scan af
 
 ## Measurements
 
-`experiments/log_restart` took 0.57 s of CPU time for 13 GB of 6 kB entries on tmpfs, where a full replay of 8.7 GB took 1.1 to 1.4 s.
+`experiments/log_restart/measure_node_restart.py` kills and starts a real sink with one shard and unread results of 6 kB, three times per size. It ran on a 32-vCPU VM, **on tmpfs**, because that VM's disk was too small for both holders.
+
+| Live log | Entries | Serves after, s | All copies are complete after, s | Resident MB |
+| --- | --- | --- | --- | --- |
+| 4.2 GB | 682,000 | 0.41, 0.34, 0.40 | 0.76, 0.70, 0.60 | 71 to 73 |
+| 40.7 GB | 6,648,000 | 1.18, 1.26, 1.13 | 2.28, 2.17, 2.08 | 207 to 209 |
+
+So ten times the log takes three times the time and memory, and each further result takes 23 bytes. On a disk, a start also waits for about 0.5 GB of reads: the newest 256 MiB, the snapshot, and the later indexes.
+
+What still grows with the entries is 0.13 microseconds each: the tail since the snapshot, and two passes over the packed rows, which check the extents and rebuild each segment's accounts. That extrapolates to under a minute for a full 4 TB disk.
+The comparison with the other holder, and the sink's loading, take as long again, in steps beside other work. Storing the segments' accounts would remove the passes, but those cannot be exact at one position while the parts are not.
+
+An earlier study's script fills only 0.09 and 0.69 GB, with results of 2 kB, and allows 0.25 s and 6.7 MB per GB. **It still fails,** with 0.48 s (restarts of 0.6 and 0.8 s) and 10.2 MB (21 bytes per result).
+Those logs are hardly larger than the verified part, and such small entries have no index. The table gives 0.04 s and 3.7 MB per GB.
 
 **Wrong guess: a step of 64 KiB per millisecond is fast enough.** Beside a writer that fills each batch, the snapshot then spanned 40% of the log, all of which a start replays. A step now writes a quarter of what others wrote since the last.

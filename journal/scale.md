@@ -267,7 +267,8 @@ whole one once per scenario anyway, because no build with the new load control h
 
 Question: do 1,000 nodes keep P1 to P5 on real machines, now that holders elect their primary and moves have budgets? The run above stalled for 34 s.
 
-In the simulator, `simulated/storm_1000` with `--byte-scale 0.1` stalled for 1.0 s, and had two copies again after 1.3 s. It took 13 minutes and 24 GB. `small_machines_1000` itself would take about 40 minutes there, and was not run.
+In the simulator, `simulated/storm_1000` with `--byte-scale 0.1` stalled for 1.0 s, and had two copies again after 1.3 s. It took 13 minutes and 24 GB. `small_machines_1000` itself ran there later, with `storm_1000`'s synthetic stages and `--byte-scale 0.1`, in 38 minutes and 30 GB.
+It passed: of 2,948,096 chunks none was lost, the longest stall was 1.5 s, no unaffected stream degraded, no stream moved, and all partitions had two copies again after 0.9 s.
 
 `scale/small_machines_1000` then ran once, without link-time optimization and with logs on disks. Its 140 machines had six cores instead of four, so this is no like-for-like comparison with the 34 s. Twelve more ran the taps, and four the consumer.
 The host withheld a median of 0.6 cores per machine, and up to 2.9.
