@@ -10,7 +10,7 @@ The manual explains the models of the [control plane](../docs/control-plane.md) 
 | A disk error; replication with most peers stalls; no working path to a role | The node is impaired. |
 | The path between an ingress node and a sink is down or very slow | The ingress node is impaired, or else the sink, because no route avoids that pair. |
 | Two holders cannot connect, or their replication stalls for 3 s | They share no partition until they connect, or for 10 s. |
-| A shard is **congested** for 6 s: its writes, heartbeats or nearly all links have a standing delay above 20 ms and three times the role's usual one. A second suffices for long delays or late streams. | Unless it only carries more than its share, the node is avoided and sheds a fifth of its load, repeatedly. Above 300 ms it is impaired. |
+| A shard is **congested** for 6 s: its writes, heartbeats or nearly all links have a standing delay above 20 ms and three times the role's usual one. A second suffices for long delays or late streams, unless another node has just been found slow. | Unless it only carries more than its share, the node is avoided and sheds a fifth of its load, repeatedly. Above 300 ms it is impaired. |
 | Its peers have taken light partitions from it | It is avoided. |
 
 ## Partitions

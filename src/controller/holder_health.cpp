@@ -196,6 +196,10 @@ void HolderHealth::review_slowness(RoleView& view, const std::vector<PartitionIn
   }
   record.mean_delay += (max_delay - record.mean_delay) * (elapsed / 1ms) / (kDelayAveragingTime / 1ms);
   view.observations[node].mean_delay = record.mean_delay;
+  // The backfills that relieve one slow node delay the others for a while, which must not make them look slow in turn.
+  if (now_ < relief_end_time_ && record.max_level == INFINITY) {
+    evidence_rate = std::min(evidence_rate, 1.0);
+  }
   record.evidence = std::max<Duration>(record.evidence + from_seconds(evidence_rate * to_seconds(elapsed)), 0s);
   if (record.evidence < kMinSlowTime) {
     return;
@@ -216,6 +220,7 @@ void HolderHealth::review_slowness(RoleView& view, const std::vector<PartitionIn
     const bool is_severe = max_delay > kSevereDelay && (!view.is_overloaded || record.max_level == 0);
     record.max_level = max_level < kMinLevel ? 0 : std::min(max_level, record.max_level);
     record.slowness.start(now_, kSlownessExclusion);
+    relief_end_time_ = now_ + kMinSlowTime;
     const std::string reason = fmt::format("it delayed replication by {} ms", max_delay / 1ms);
     spdlog::info("node {} keeps {:.0f}% of a share: {}", view.nodes[node].name, 100 * record.max_level, reason);
     record.severe_slowness = is_severe ? reason : "";

@@ -62,6 +62,8 @@ class HolderHealth {
   std::vector<Record> records_;
   /// Until when each pair shares no partition.
   std::map<NodePair, Duration> pair_end_times_;
+  /// Until then the partitions of the node that was last found slow are moving.
+  Duration relief_end_time_{};
   DelayAttributor attributor_;
   bool is_overloaded_ = false;
   Duration now_{};

@@ -102,6 +102,16 @@ TEST_F(HolderHealthTest, SlowNodeKeepsLessThanItCarriesAndGetsTrialsEverMoreRare
   }
 }
 
+TEST_F(HolderHealthTest, BriefDelayDuringTheReliefOfASlowNodeDoesNotMakeAnotherOneSlow) {
+  start_role(8);
+  set_link_delay(1, 250ms);
+  ASSERT_THAT(list_avoided_nodes_after(3s), ElementsAre(1));
+  set_link_delay(1, 1ms);
+  set_link_delay(2, 250ms);
+  EXPECT_THAT(list_avoided_nodes_after(4s), ElementsAre(1));
+  EXPECT_THAT(list_avoided_nodes_after(3s), ElementsAre(1, 2));
+}
+
 TEST_F(HolderHealthTest, LateStreamsShowASlowNodeDespiteItsShortQueue) {
   start_role(8);
   set_link_delay(1, 30ms);
