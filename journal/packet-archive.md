@@ -97,3 +97,28 @@ With the nodes' filter, on two shared cores of a busy VM, in single runs at 4 an
 
 On a quiet Zen 3 VM, the main job then took 7.67, 7.51 and 7.54 core-s/GB without an archive, and 11.49, 8.05 and 8.03 with a full one. The first of those collapsed, which was not traced. So the archive costs 7%.
 `experiments/packet_archive/ingress_cost.sh`, which sends chunks of 175 kB to three ingress nodes, had predicted 3%: 2.23 (1.92-2.48) against 2.00 (1.70-2.10) core-s/GB in seven rounds.
+
+## Cheaper retention and reads
+
+| Change | Effect by itself |
+| --- | --- |
+| The nodes select a query's flows, with samples of the other packets' times, and the client keeps the replies for its later passes | A flow of 33 MB within 2 GB: 6.5 to 1.7 s, on two cores |
+| `std::copy_n` for each packet, because GCC 12's `std::ranges::copy` copies constant bytes singly | 0.15 core-s/GB less in the client |
+| Direct reads for ranges of 256 KiB or more, with eight requests per link | The node's bulk read: 1.2 to 0.8 core-s/GB |
+| The client prefetches the records | 0.1 core-s/GB less |
+| The journal keeps its records encoded, finds streams by hash, and ends only after four chunks per stream | Not measured alone. The archive's thread then had 1.8% of the main job's samples. |
+| A filter that starts at its final size, one encoding of the label, and a margin that keeps a full ring recycling | Not measured alone. The three had had about 1% of the samples. |
+
+**Retention is at its limit of 5%, and not shown to be below it.** Before the last row, three alternating pairs at 14 Gb/s took 8.38, 8.20 and 7.91 core-s/GB against 7.70, 7.80 and 7.76, and the functions that only
+the archive runs had about 4% of a profile. After it, on a VM whose host withheld time, they took 8.85, 7.91 and 8.00 against 7.88, 7.50 and 8.23: 1.5% by the medians and 4.9% by the means.
+What remains is per chunk: a cache miss for the stream on each of three holders, the field-by-field encoding, and the decoding of each packet for the filter.
+
+**A bulk read misses half of the disk's rate:** 1.9 of 6.7 GB/s at 4 GB, and 1.7 of 4.3 at 40 GB, which are 29 and 39%. The earlier shares were too favorable, because the disk's figure included the start of one `dd` per segment.
+The rate is that of one link, and suits a disk of 3.4 GB/s. Each byte is copied three times on the node and three times in the client, and the shard's thread and the client's two each take 0.2 to 0.3 core-s/GB on Zen 5.
+Which of them limits the rate was not measured. Sending the reader's buffer without a copy would relieve the first.
+
+| Fault | Change |
+| --- | --- |
+| With one node down, any query from before the archives' start exited with 11, although each chunk had its second copy | The map's times of lost disks decide, and whether that node is still a primary |
+| A lost `log` directory beside an intact map did not count as a lost disk | A log without files counts |
+| The shards list at different times, so chunks that were accepted in between passed for a gap, once in 1,500 queries | A listing with a gap is repeated, up to its own end |

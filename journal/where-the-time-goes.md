@@ -125,3 +125,8 @@ jq '.nodes.ingress.log_limit_bytes = 536870912 | .nodes.sink.log_limit_bytes = 2
 jq '.nodes | map_values({count, worker_count: 1})' bench/scenarios/rated_200.json > nodes.json
 bench/profile_scenario.py c small-logs.json --topology nodes.json --load-scale 0.5 --duration 20
 ```
+
+## The code of the last three stages
+
+A profile of the decode, feature extraction and classification nodes at 14 Gb/s on Zen 3 has 37% in the kernel. No function of a stage exceeds 1.1% of those nodes' samples, which is 0.15% of the job;
+the largest are `FeatureProcessor::write_snapshot` and the two `process_record`. Scheduling and the delivery of frames rank above them. `stage_cost` gives the three stages 0.22 ns per byte together, so they were left as they are.
