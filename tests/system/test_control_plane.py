@@ -9,6 +9,9 @@ from pathlib import Path
 import pytest
 from conftest import PROGRAM, Cluster, ExitCode, is_process_running, parse_lines, run_eagerpipe, wait_until
 
+# A third of 4,096 partitions, less the 18% that the balancer tolerates once a new term has interrupted its moves.
+MIN_SHARE = 1100
+
 
 def send_and_compare(cluster: Cluster, capture: Path, name: str) -> None:
     cluster.run("send", "--stream", name, "--chunk-bytes", 100_000, capture)
@@ -46,7 +49,7 @@ def test_one_node_per_role_and_the_leader_fail_with_their_disks(cluster, capture
     cluster.up()
     cluster.wait_until_healthy()
     assert cluster.get_node("ingress-1")["pid"] == survivor_pid
-    wait_until(lambda: get_node_state(cluster, "sink-0")["primary_count"] > 1200, "sink-0 has its share again")
+    wait_until(lambda: get_node_state(cluster, "sink-0")["primary_count"] > MIN_SHARE, "sink-0 has its share again")
     # Only the members that were replaced and one other remain.
     cluster.kill("sink-1", next(f"etcd-{index}" for index in range(3) if not leader.endswith(str(index))))
     compare_results(cluster, capture, "before")
@@ -208,7 +211,9 @@ def test_node_run_joins_and_a_duplicate_name_does_not(start_cluster, tmp_path):
 
     start_node("new", 31000)
     wait_until(
-        lambda: any(node["name"] == "new" and node["primary_count"] > 1200 for node in cluster.get_status()["nodes"]),
+        lambda: any(
+            node["name"] == "new" and node["primary_count"] > MIN_SHARE for node in cluster.get_status()["nodes"]
+        ),
         "the new node has its share",
     )
     duplicate = start_node("sink-0", 31002)
