@@ -32,7 +32,7 @@ def send_queries(cluster: Cluster, indexes: range) -> None:
             tap.send_chunk(record if index > 0 else PCAP_HEADER + record, index + 1 == len(NAMES))
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_each_query_has_one_event(start_cluster, tmp_path, release):
     # The consumer has committed the stored results, so only their comparison keeps them.
     cluster = start_cluster(CONFIG, "--set", "sink.retention_s=0")

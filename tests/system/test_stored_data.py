@@ -15,7 +15,7 @@ from stored_data import (
 )
 from stream_results import analyze, generate_capture, get_chunks, group_by_stream, remove_positions
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
 
 
 def count_unread_bytes(cluster: Cluster, consumer_name: str) -> int:
