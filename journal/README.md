@@ -125,6 +125,7 @@ identifier by which other notes cite it.
 
 ## Tests and benchmarks
 
+- [Finding flaky system tests](flaky-tests.md)
 - [The time of CI](ci-time.md)
 - [Cluster simulator](simulator.md)
 - [The independent promise check](promise-check.md)
