@@ -23,6 +23,7 @@ COMPARED_FIELDS = ("digest", "event_count", "offset", "bytes", "packet_count", "
 FAILURE_TYPES = ("crash", "unhealthy", "reader_error", "not_erased", "check_error")
 # A result can wait this long for its readers after its tap has exited.
 MAX_DELIVERY_S = 15
+UNREACHABLE_STATUS = 12
 
 
 class Violation(NamedTuple):
@@ -208,6 +209,11 @@ def list_outages(history: History) -> list[tuple[float, float]]:
     return outages + ([(start_time, math.inf)] if start_time else [])
 
 
+def is_start_without_nodes(record: Record, outages: list[tuple[float, float]]) -> bool:
+    """A command that no node has ever answered gives up, which is its documented behavior."""
+    return record.get("status") == UNREACHABLE_STATUS and any(start < record["time"] < end for start, end in outages)
+
+
 def list_stalls(
     stream: Stream, results: list[Record], outages: list[tuple[float, float]]
 ) -> Iterator[tuple[float, float]]:
@@ -331,7 +337,8 @@ def check_history(history: History) -> tuple[list[Violation], Record]:
         if not stream.exits:
             violations.append(Violation("tap-unfinished", name))
         if not stream.is_interrupted:
-            violations += [Violation("tap-failed", str(record)) for record in stream.exits if record["status"]]
+            failures = [r for r in stream.exits if r["status"] and not is_start_without_nodes(r, outages)]
+            violations += [Violation("tap-failed", str(record)) for record in failures]
         if profile.special_round == "rolling_restart":
             violations += [Violation("P3-busy", f"{name} at {format_time(time_s)}") for time_s in stream.busy_times]
     queries = history.files["packets"]
@@ -343,7 +350,7 @@ def check_history(history: History) -> tuple[list[Violation], Record]:
     if buffer_ratio > 1:
         violations.append(Violation("P5-buffers", f"a peak of {buffer_ratio} times the limit"))
     for record in history.files["faults"]:
-        if record["type"] in FAILURE_TYPES:
+        if record["type"] in FAILURE_TYPES and not is_start_without_nodes(record, outages):
             violations.append(Violation(record["type"], f"{format_time(record['time'])} {record}"))
     commands = Counter(" ".join(r["arguments"][:2]) for r in history.list_faults("command") if r["status"] == 0)
     statistics = {
