@@ -32,6 +32,8 @@ A later segment's label names the snapshot, so it is durable by then. It is only
 A log with a packet archive writes none, because the archive needs the released entries' records too; its entries are chunks, of which 40 GB replay in under 3 s.
 
 A snapshot is written when the log has grown by 16 times its size, and has at least 131,072 live entries and as many new records. So it adds at most about 6% to the writes of a sink with a backlog, and an ingress log without one writes none.
+The log's free space must be 16 times its size too. Without that rule, logs of 8 MiB with 20,000 short streams overwrote each snapshot before the next, compacted without pause, and took 250 streams per second instead of 800
+(`eagerpipe-sim --profile tombstones`, 4 of 8 seeds). Spacing the snapshots by their measured size did not help. So a log that is over a third full of very small entries starts from its indexes.
 A run with removed rows is encoded again, because those rows may name a deleted tenant's streams.
 
 Tests compare it with the running log after 60 restarts, and with a full scan after 60 power losses. A simulator build that wrote snapshots without pause, in parts of 200 bytes, passed 8,000 schedules.

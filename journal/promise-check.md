@@ -649,6 +649,7 @@ the first power loss lost partitions and the run failed. The same seed passed wi
 | `packets` reported three chunks of an open stream as `unavailable` without any failure, once in about 1,500 queries. They were accepted during the query: a slow node listed its chunks later than the others. | Fixed by a second listing |
 | With one node down, `packets` no longer noticed that another's archive had been enabled later or deleted (found by reading) | A stated limit |
 | In one of three rolling restarts, a new Python stream's first result took **1.1 s**: 0.4 s to open it and 0.7 s for its chunk, during an ingress node's drain | Not traced. Simulations shared its cores. Another run's longest stall was 0.62 s, and the third was one of the starved ones. |
+| Seed 73003192 with `--busy-shards`, one of 11,000 schedules: streams did not end within 60 s, because [snapshots](log-snapshots.md) in a nearly full log cut its rate to a third | Fixed |
 | The rule that leaves speculative credit to light links also limits one tenant's distant link to a fifth of the reserve, instead of a third. Without it, the simulated `distant_tap` carried 1.83 instead of 1.19 Gb/s with 256 MiB (one run of 5 s). | Unchanged; the default pool of ingress was doubled instead |
 
 ### Second readings

@@ -49,8 +49,10 @@ void SnapshotWriter::start_due_snapshot() {
   }
   const LogPosition position = segments_.get_end_position();
   const uint64_t added_bytes = (get_sequence(position) - previous_sequence_) * segments_.get_segment_bytes();
-  if (entry_count < min_entry_count_ || added_bytes < estimated_bytes * kLogBytesPerSnapshotByte ||
-      !segments_.has_index_space()) {
+  // With less free space, the log would overwrite a snapshot before the next is due, and compact more because of it.
+  const uint64_t free_bytes = store_.limit_bytes_ - std::min(store_.limit_bytes_, store_.get_used_bytes());
+  if (entry_count < min_entry_count_ ||
+      std::min(added_bytes, free_bytes) < estimated_bytes * kLogBytesPerSnapshotByte || !segments_.has_index_space()) {
     return;
   }
   // A start must also see the fragments of the unfinished entries.

@@ -85,6 +85,23 @@ TEST_F(SnapshotTest, StartReplaysOnlyTheNewestRecords) {
   }
 }
 
+TEST_F(SnapshotTest, LogThatWouldOverwriteASnapshotBeforeTheNextWritesNone) {
+  // These stay uncommitted and so unpacked, which makes a snapshot over a sixteenth of the free space.
+  for (int index = 0; index < 4000; ++index) {
+    write_entry(0, {.key = 1}, 1);
+  }
+  for (int step = 0; step < 8000; ++step) {
+    write_entry(kEntryBytes, {.key = 1, .releases = {{1, get_header(0).last_index}}});
+    commit_all();
+    simulation_.run_for(100us);
+    // The snapshots from while the log had few entries are overwritten by then.
+    if (step >= 3000 && step % 100 == 0) {
+      ASSERT_TRUE(wait_until_durable());
+      ASSERT_FALSE(recover_image().has_snapshot()) << step;
+    }
+  }
+}
+
 TEST_F(SnapshotTest, StartRestoresExactlyTheLiveEntriesWhileTheLogWraps) {
   std::mt19937_64 random(1);
   size_t snapshot_count = 0;
