@@ -107,3 +107,37 @@ congested stages, where nothing raises the priority of a chunk that has waited.
 
 Afterwards, 17 of 124 new seeds from 52,000,000 missed the 80%, so **no gain is shown**, and the goal of 1% is far off. The longest stall was 10.29 s. Of the first 17 misses, 16 miss the old check too;
 the seeds that pass were not judged by it.
+
+## Who yields after a failure
+
+Traces of single streams, chunk by chunk, showed three defects. The figures are simulated, and add up.
+
+| Defect | Change | Effect |
+| --- | --- | --- |
+| Ports serve all taps' connections alike. Excess writes waited only for a long replication queue, so a spared elephant fell behind beside one that caught up. | They also wait while a live stream announces a backlog | `BacklogOfAFailoverYields...`, seed 115: 0.74 to 0.81 |
+| The first chunk after a stall was sent before the tap had a backlog, which ended the catch-up at once | It ends no sooner than 1 s after the stall | 0.86; alone 0.74 |
+| A slow backup stalled an elephant for 1.35 s, but the map showed no failure, so it never yielded | A chunk that waits 1 s for the log marks a stall | 0.997, and at least that on the test's six seeds. Without pacing they average 0.961, so the test's bound between the two rose to 0.97 |
+
+A fourth made `FailoverOfEveryRoleUnderHighLoad` exceed 10 s now and then. `backlog_weight_factor` lowers only heavy streams' weights. A light stream's next result had the weight of one chunk per 2 s, like every later chunk of every backlog, and got 16 kB per 1.5 s at a full port.
+The replay and the next new chunk now have four times their weight.
+
+| Weight of the replay; `backlog_weight_factor` | Longest stall of 8 seeds, s: mean; maximum |
+| --- | --- |
+| 1; 0.2 | 7.4; 10.3 |
+| The same, and ingress sends a chunk as live traffic after a stall of 4 s | 7.3; 10.1. The chunk had left ingress long before |
+| **4; 0.2** | 6.7; 7.6 |
+| 4; 1 | 7.7; 9.4 |
+| 12; 1 | 7.4; 8.8 |
+
+So the factor 0.2 still beats its absence here. It was not compared on other scenarios.
+
+## What still breaks P3
+
+The four seeds with long stalls are **not fixed**. Runs are chaotic, so only the causes carry over between builds.
+
+| Seed | Stall, s, before and after | Cause | What a fix needs |
+| --- | --- | --- | --- |
+| 41000203 | 41, 54 | Two of four ingress nodes have 1 to 2% of their port rate, and their ports stay full. Some partitions have both payload copies there. | A way to continue a stream without first moving its retained input through such a port |
+| 41000036 | 11.1, 11.5 | A healthy node of 8 shards fills its ports before any fault, while the others are at 72%, probably because placement balances shards and not their shared ports. It is impaired for its delay, and the pause then leaves three of five nodes. | Placement by node, and no impairment of a node that carries more than its share |
+| 41000269 | 15.1, 14.3 | Six faults leave stages overloaded for 20 s. Late chunks wait 5 to 10 s at each of two hops, and a chunk keeps its class however long it waits. | A promotion that reaches every hop |
+| 41000145 | 14.9, 17.1 | Two of four ingress nodes fail in turn, beside two slow stage paths. Late chunks wait 8 to 14 s at their taps and for their routes. | Not isolated further |

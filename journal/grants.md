@@ -122,6 +122,30 @@ needs no scan of the map, and ends with the recovery.
 - `ingress_overload` passes 5 of 8 seeds, against 3 of 4 before. In the two failures that were examined, three elephants shared one node.
 - [Generated scenarios](generated-scenario-failures.md#misses-of-the-80) still miss P3's 80%.
 
+## Refusals that outlasted their cause
+
+`kinsale` failed 36 Gb/s on busy replies, and carried 40 without admission. The simulator reproduces that with three ingress nodes at 80% of their CPU time, which lose 60% of it for 1.5 s while the
+streams open. Established streams had never been refused for such a loss. But in a cold start every stream is new, late timers started a limit after 0.6 s, and the limit lasted as long as any queue stood, which is the whole drain.
+
+A queue cannot tell a drain from an overload, so a shard now sums its backlog in the log and at the taps. A limit that protects no established stream starts early only beyond 2 s of backlog,
+and every limit ends once the backlog is below that and has shrunk by a quarter. Figures are simulated, one seed each.
+
+| Case | Before | After | Without admission |
+| --- | --- | --- | --- |
+| The loss of ingress CPU: busy replies; rate of the drain, Mb/s; small p99 after the warm-up, ms | 704; 850; 816 | 0; 1,000; 136 | 0; 1,000; 136 |
+| The same in `reassembly`: busy replies | 162 | 0 | 0 |
+| A surge of 3.5 s beside established streams: their small p99, ms | 342 | 320 | 837 |
+| 1.5 times the capacity: Mb/s of about 1,000 | 913 | 886 | Not run |
+
+| Wrong guess | What happened |
+| --- | --- |
+| A decrease by 100 ms of traffic shows a drain | A waiting tap announces its backlog late, so the sum also falls in an overload, and limits flapped |
+| The backlog is measured in the rate of results | A shortage during the ramp never shows the capacity, so 1.3 s of traffic counted as 2 s. It is now the admitted rate |
+| Late timers need no early limit | `test_ingress_without_cpu` took 36 s instead of 23 (one run each). Timers that are over 0.6 s late still start one, which a single pause cannot cause |
+| The window should not narrow while the cache is empty | 908 against 886 Mb/s at 1.5 times, and 1,016 against 1,041 at 3 times. Not kept |
+
+**The window is not fully work-conserving.** It counts granted bytes that a slow tap has not sent yet. In the overload above, with taps that catch up at six times their rate, two of three shards were 85 to 95% busy while 200 streams waited.
+
 ## A distant stream
 
 With a round trip of 40 ms, one stream carried 2 MiB per round trip, which is a link's standing credit. The window doubled only if a request exceeded the limit, but the
