@@ -141,3 +141,18 @@ The four seeds with long stalls are **not fixed**. Runs are chaotic, so only the
 | 41000036 | 11.1, 11.5 | A healthy node of 8 shards fills its ports before any fault, while the others are at 72%, probably because placement balances shards and not their shared ports. It is impaired for its delay, and the pause then leaves three of five nodes. | Placement by node, and no impairment of a node that carries more than its share |
 | 41000269 | 15.1, 14.3 | Six faults leave stages overloaded for 20 s. Late chunks wait 5 to 10 s at each of two hops, and a chunk keeps its class however long it waits. | A promotion that reaches every hop |
 | 41000145 | 14.9, 17.1 | Two of four ingress nodes fail in turn, beside two slow stage paths. Late chunks wait 8 to 14 s at their taps and for their routes. | Not isolated further |
+
+The 300 seeds from 63,000,000 were run once at `6bcfd0f5`, without their references, so without the latency limits. **41 miss the 80%, which is 14% as before**, for a goal of 1%. The changes above therefore show no gain on this measure.
+
+| The worst window of a miss | Seeds |
+| --- | --- |
+| Has fewer than 13 spared chunks | 17 |
+| Its late bytes mostly waited for their acceptance | 12 |
+| They mostly waited after it | 9 |
+| Fails only with the streams that an earlier fault had hit | 3 |
+
+In most, one or two streams hold all late chunks. 20 of the 81 scenarios with promotions miss, against 21 of the other 219, often 5 to 26 s after the fault. A stream that suddenly becomes heavy
+is excess traffic and [lags](sudden-elephants.md) without any failure, which is the probable cause. That class was not fixed.
+
+Four seeds stall for 19 to 40 s. In 63000107, 63000179 and 63000190 an ingress node has 1 to 2% of its port rate while another fails, as in `CrashBesideAHolderWithVerySlowPorts`. The first two also end with
+unanswered chunks, which was not traced. In 63000033, one of three ingress nodes has a slow disk at a load of 78%. No seed lost, repeated or changed a result.

@@ -118,7 +118,6 @@ needs no scan of the map, and ends with the recovery.
 ## Open
 
 - The stall of 12.2 s at three times the capacity. A stream can wait 6 s for its turn, and then as long for its result.
-- The discarded bytes after an outage were not counted on real processes.
 - `ingress_overload` passes 5 of 8 seeds, against 3 of 4 before. In the two failures that were examined, three elephants shared one node.
 - [Generated scenarios](generated-scenario-failures.md#misses-of-the-80) still miss P3's 80%.
 
@@ -145,6 +144,19 @@ and every limit ends once the backlog is below that and has shrunk by a quarter.
 | The window should not narrow while the cache is empty | 908 against 886 Mb/s at 1.5 times, and 1,016 against 1,041 at 3 times. Not kept |
 
 **The window is not fully work-conserving.** It counts granted bytes that a slow tap has not sent yet. In the overload above, with taps that catch up at six times their rate, two of three shards were 85 to 95% busy while 200 streams waited.
+
+### Real processes
+
+These are single runs of a smaller `kinsale`: 4,000 streams and three ingress nodes, with the load generator on the same 4 cores of a busy machine. At 5.5 Gb/s they refuse nothing, with a p99 of 0.3 s
+that comes from the warm-up's last second. The percentages refer to that rate. **The runs on 32 cores were not repeated** after these changes.
+
+| Load | Delivered, Gb/s | Longest stall, s | The drain, Gb/s | Discarded |
+| --- | --- | --- | --- | --- |
+| 1.5 times, for 12 s | 6.5 | 4.7 | 5.9 to 6.7 | Not counted |
+| 3 times, for 10 s | **4.7, or 85%**, for a target of 90% | **9.99** | 2.9 to 7.3, and 5.4 on average | 3.2%; the cause was not traced |
+| All taps return after 60 s at 70%; the load ends 4 s later | | 6.2 | About 6.3 | 0 of 34 GB |
+
+In the simulator, `ingress_overload` passes 2 of 4 seeds, against 5 of 8 before. The others have an elephant p99 of 293 and 373 ms, for a limit of 250.
 
 ## A distant stream
 
