@@ -48,4 +48,5 @@ visits the readers that wait for a later one (4% of the sinks' time while 3,000 
 
 The cost is that of links which are not dormant. In profiles on an overloaded machine, 500 readers added no function with over 0.4% of the samples. With 3,000, the links' ticks took 30%, even 70 s after the first had connected,
 and the sinks had unfinished handshakes. Why those links stay awake is not known. The suspect is the experiment, whose one thread serves 9,000 links and may answer late. A handover of a sink partition also wakes every reader for 15 s.
-Readers in several processes on idle cores would tell.
+With the readers in six processes on that machine, one sink lost nearly all its partitions while they subscribed, and they were still resubscribing 40 s later.
+Each subscribes to all 4,096 partitions, so their wake-ups may themselves cause the next handover. A profile on idle cores would tell.

@@ -268,7 +268,7 @@ whole one once per scenario anyway, because no build with the new load control h
 Question: do 1,000 nodes keep P1 to P5 on real machines, now that holders elect their primary and moves have budgets? The run above stalled for 34 s.
 
 In the simulator, `simulated/storm_1000` with `--byte-scale 0.1` stalled for 1.0 s, and had two copies again after 1.3 s. It took 13 minutes and 24 GB. `small_machines_1000` itself ran there later, with `storm_1000`'s synthetic stages and `--byte-scale 0.1`, in 38 minutes and 30 GB.
-It passed: of 2,948,096 chunks none was lost, the longest stall was 1.5 s, no unaffected stream degraded, no stream moved, and all partitions had two copies again after 0.9 s.
+It passed: of 2,948,096 chunks none was lost, the longest stall was 1.5 s, no unaffected stream degraded, no stream moved, and all partitions had two copies again after 0.9 s. A second seed on a later build gave the same.
 
 `scale/small_machines_1000` then ran once, without link-time optimization and with logs on disks. Its 140 machines had six cores instead of four, so this is no like-for-like comparison with the 34 s. Twelve more ran the taps, and four the consumer.
 The host withheld a median of 0.6 cores per machine, and up to 2.9.
@@ -309,6 +309,20 @@ What limits the next factor of ten, extrapolated:
 | Every process copies and compares the whole map for each version | 8,192 partitions, a few milliseconds; ten times the shards need ten times the partitions, and versions | Versions that share unchanged partitions |
 | A site has a link to each ingress shard, and a consumer to each sink shard | 2,500 connections per tap machine | Keep a site's streams on few shards |
 | Some machine is always starved | It decides the p99 already, and causes 1,900 stream moves per second | |
+
+## Outside interfaces and dense shards before 0.4.0
+
+One run each, with the scripts that had first shown these defects.
+
+| Case | At 0.3.0 | Now |
+| --- | --- | --- |
+| `export --jobs 16` from 72 sink shards, with a soft limit of 1,024 files | Exits 1 | All 8,600 lines |
+| A PostgreSQL commit's two statements, 160 s after another session's snapshot | 533 ms, with 6,000 streams | 18 ms as before it, with 3,000 |
+| etcd's memory after 2,000 revocations with a map of 3 MB | 1,300 MB | 70 MB. The script had to issue the credentials first, because an unknown identifier is now refused |
+| A map of 5 MB, and the leader is killed | No leader with etcd 3.4.16, which is now refused | A leader after 0.6 s, and the cluster restarts. On two overloaded cores, `pipeline apply` exited 11 |
+| An interface drops 1,000 frames; its counter is reset | Reports 0; 4 billion | 1,000; 0 |
+| A start reads, with one idle stream and without | 1,150 and 301 MB | 294 and 268 MB |
+| `dense_streams_failover` | Stalls for 80 s | 7.6 s |
 
 ## What bounds a node's peers
 
