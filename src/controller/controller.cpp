@@ -29,6 +29,30 @@ constexpr size_t kRoundsPerAdoption = 8;
 /// Every node applies each map version, so moves for load wait one round for each this many nodes, up to an adoption.
 constexpr size_t kNodesPerRound = 25;
 
+/// The streams of a failed primary have a new result by then. The deferred repairs follow in equal steps.
+constexpr Duration kRepairDelay = 1s;
+constexpr Duration kRepairStepInterval = 500ms;
+constexpr int kRepairStepCount = 4;
+
+double compute_due_repair_fraction(std::optional<Duration> start_time, Duration now) {
+  if (!start_time) {
+    return 1;
+  }
+  const auto step_count = (now - *start_time - kRepairDelay + kRepairStepInterval) / kRepairStepInterval;
+  return std::clamp(static_cast<double>(step_count) / kRepairStepCount, 0.0, 1.0);
+}
+
+/// Without load, a repair has no replays to compete with.
+bool has_load(const RoleView& view) {
+  double bytes_per_s = 0;
+  view.visit_reports([&](ShardId /*shard*/, const LogReport& report) {
+    for (const PartitionLoad& load : report.partition_loads) {
+      bytes_per_s += static_cast<double>(load.bytes_per_s);
+    }
+  });
+  return bytes_per_s > kLoadControl.negligible_bytes_per_s * view.count_eligible_shards();
+}
+
 bool has_failed(const NodeInfo& before, const NodeInfo& after) {
   return before.is_running() && (!after.is_running() || after.incarnation != before.incarnation);
 }
@@ -280,10 +304,12 @@ RoleView Controller::update_role_view(LogRole& role) {
   if (role.name == kSinkRole) {
     view.index_offset = get_map_time_us(draft_, loop_);
   }
+  bool has_new_failure = false;
   for (size_t id = 0; id < stored_map_->nodes.size(); ++id) {
     if (draft_.nodes[id].role == role.name && has_failed(stored_map_->nodes[id], draft_.nodes[id])) {
       role.balancer.distrust_loads();
       role.failure_version = draft_.version + 1;
+      has_new_failure = true;
     }
   }
   for (size_t id = 0; id < draft_.nodes.size(); ++id) {
@@ -295,6 +321,12 @@ RoleView Controller::update_role_view(LogRole& role) {
                                .heartbeat_delay = membership_.get_detector().get_heartbeat_delay(*member)};
     }
   }
+  // Further failures must not postpone the repairs without a limit.
+  if (has_new_failure && has_load(view) &&
+      compute_due_repair_fraction(role.deferral_time, membership_.get_time()) >= 1) {
+    role.deferral_time = membership_.get_time();
+  }
+  view.due_repair_fraction = compute_due_repair_fraction(role.deferral_time, membership_.get_time());
   update_committed_indexes(view, draft_.*role.partitions, role.committed_indexes);
   view.committed_indexes = role.committed_indexes;
   // A stage's shortage reaches over a third of the ingress shards. A single one also has a backlog in its log if its

@@ -80,6 +80,8 @@ class Controller : private MapStoreHandler {
     PartitionBalancer balancer;
     /// The first map version that showed its assignment, or the latest failure, restart or impairment of a node.
     uint64_t failure_version = 0;
+    /// The start of the latest period in which repairs are deferred.
+    std::optional<Duration> deferral_time;
     /// For RoleView::committed_indexes.
     std::vector<uint64_t> committed_indexes;
   };

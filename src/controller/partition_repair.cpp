@@ -111,7 +111,7 @@ class Repair {
     for (size_t id = 0; id < partitions_.size(); ++id) {
       if (const auto epoch = contradicting_epochs_.find(id); epoch != contradicting_epochs_.end()) {
         replace(id, declare_contradicted(partitions_[id], epoch->second));
-      } else if (needs_repair(id)) {
+      } else if (needs_repair(id) && !is_repair_deferred(id)) {
         replace(id, repair(id));
       }
     }
@@ -279,6 +279,22 @@ class Repair {
             is_backfill_target_full(id, partition.holders) || standby_planner_.needs_update(partition) ||
             is_adoption_due(id) || blocked_elections_.contains(id) ||
             (!partition.retired_holders.empty() && replicated_partitions_.contains(id)));
+  }
+
+  /// Two of three holders elect a primary and commit by themselves. A new epoch and a backfill would only take the
+  /// capacity with which their streams recover.
+  bool is_repair_deferred(PartitionId id) const {
+    const PartitionInfo& partition = partitions_[id];
+    if (hash_to_unit_interval(id, 0) <= view_.due_repair_fraction || partition.state != PartitionState::kActive ||
+        partition.standbys.empty() || !partition.retired_holders.empty() || !partition.has_complete_backup() ||
+        blocked_elections_.contains(id)) {
+      return false;
+    }
+    const auto holders = partition.list_holders();
+    const auto is_down = [this](const Holder& holder) { return !view_.nodes[holder.shard.node].is_running(); };
+    return std::ranges::count_if(holders, is_down) == 1 && std::ranges::all_of(holders, [&](const Holder& holder) {
+             return is_down(holder) || (view_.can_follow(holder, holders[0]) && !is_corrupt(id, holder));
+           });
   }
 
   PartitionInfo repair(PartitionId id) {

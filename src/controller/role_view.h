@@ -85,6 +85,8 @@ struct RoleView {
   bool adopts_planned_changes = true;
   /// Whether moves for load start and end now. In a large cluster they share those versions too.
   bool is_planning_round = true;
+  /// Of the partitions that can wait for the replacement of a failed holder, this fraction gets it now.
+  double due_repair_fraction = 1;
 
   /// The fraction of the reporting shards that limit their input for that cause.
   double compute_limiting_fraction(Overload overload) const {

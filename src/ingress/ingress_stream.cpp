@@ -72,7 +72,7 @@ void IngressStream::recover() {
   rate_.restore_rate(hint.byte_rate, get_context().loop.get_time());
   demand_ = {hint.byte_rate, get_context().loop.get_time()};
   // After a planned swap the former primary is the backup, and the few moved streams need not yield.
-  is_recovering_ = !partition.has_complete_backup();
+  is_recovering_ = !get_context().map.get().is_fully_replicated(partition);
   tap_wait_time_ = {};
   update_tenant_usage();
   routes_.recover(log_.get_record().hops.empty() ? hint.hops : log_.get_record().hops);

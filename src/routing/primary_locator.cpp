@@ -74,7 +74,12 @@ PrimaryLocator::~PrimaryLocator() = default;
 
 ShardId PrimaryLocator::get_primary(PartitionId partition) {
   partitions_.try_emplace(partition);
-  return get_hint(partition).shard;
+  const ShardId primary = get_hint(partition).shard;
+  // The map shows a failure before it names the successor, and no link to a node that is down reports a fault.
+  if (map_.get().find_endpoint(primary) != nullptr && !map_.get().nodes[primary.node].is_running()) {
+    search_partition(partition);
+  }
+  return primary;
 }
 
 PrimaryHint PrimaryLocator::get_hint(PartitionId partition) const {

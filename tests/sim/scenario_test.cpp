@@ -22,6 +22,22 @@ TEST(SimulatedScenarioTest, StormStallsStreamsForLongerThanTheElectionTimeoutAnd
   EXPECT_THAT(report["metrics"]["max_stall_s"].get<double>(), testing::AllOf(testing::Gt(0.5), testing::Lt(2)));
 }
 
+TEST(SimulatedScenarioTest, RepairUnderLoadFollowsTheElections) {
+  auto scenario = nlohmann::json::parse(read_scenario("faults/crash_node.json"));
+  scenario["partition_count"] = 256;
+  scenario["stream_classes"] = {{{"name", "steady"},
+                                 {"count", 100},
+                                 {"total_mbit_s", 100},
+                                 {"max_chunk_bytes", 100'000},
+                                 {"flush_interval_ms", 200}}};
+  scenario["pass_criteria"] = {{{"metric", "lost_chunk_count"}, {"max", 0}},
+                               {{"metric", "max_stall_s"}, {"max", 2}},
+                               {{"metric", "max_time_to_full_replication_s"}, {"min", 2.5}, {"max", 6}}};
+  scenario["stages"]["costs"]["classification"]["result_bytes"] = 16'000;
+  const bench::Report report = bench::create_report(simulate_scenario(scenario.dump()));
+  EXPECT_TRUE(report["passed"]) << bench::format_report(report);
+}
+
 TEST(SimulatedScenarioTest, BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFull) {
   auto scenario = nlohmann::json::parse(read_scenario("faults/slow_holder_ports.json"));
   scenario["duration_s"] = 12;
