@@ -57,6 +57,8 @@ identifier by which other notes cite it.
 - [The rules of commits, elections, handovers and restores](replication-rules.md)
 - [How clients find an elected primary](finding-primaries.md)
 - [Handovers, and the exchange of a slow backup](handovers.md)
+- [The search for a lagging elephant's holders](lagging-elephants.md)
+- [Repairing a failed holder after the elections](failover-stalls.md)
 - [Hedged payloads](hedging.md)
 - [Keeping and merging copies](copy-safety.md)
 - [Letting streams finish in a full ingress log](ingress-log-space.md)

@@ -156,3 +156,51 @@ What stands in the way:
 **The failure.** At about 25.5 s, the network cut off the leader's machine and the first of every role. Nothing was lost, the longest stall was 5.7 s, and the slowest 1% of the small chunks of that second took 1.4 s.
 Unaffected streams kept 91% of their throughput: small streams 99%, and elephants 68%, whose backlogs also grow without a failure. Every partition had two complete copies 7 s later.
 A second gap of 2.3 s, of unknown cause, ended 13.4 s after the runner's record of the fault at 24 s, and fails the scenario's 10 s. The earlier 23 s was also the end of the last such gap, whatever its cause.
+
+## With fresh candidates for lagging elephants
+
+The questions: do [these changes](lagging-elephants.md) shorten the elephants' tail on real machines as they do in the simulator, and does the
+[deferred repair](failover-stalls.md) keep the replication limit at this size? What do all moves gain over `static_hash`?
+
+The product is `85b99e54` with both changes, link-time optimization and no profile. It lacks the later changes to admission and for sudden elephants, and the last rule for idle roles and the search in the second journal.
+The machines were as contended as the previous ones: ingress lost a median of 0.2 cores, and 0.8 at the 90th percentile. The bare program ran after each of the first three runs. No result was lost, repeated, reordered or wrong.
+
+| Run | Gb/s | Took, s | Healthy sites | Small p50; p99, ms (healthy) | Elephant p50; p90; p99, ms (healthy) | Moves of streams; of partitions; handovers | Map versions per s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Defaults | 59.8 | 55 | 28 | 33; 215 (32; 136) | 71; 452; 19,636 (68; 201; 1,934) | 2,744; 1,590; 52 | 1.1 |
+| The bare program | 59.7 | | 30 | (8.5; 35) | (35; 128; 1,122) | | |
+| Defaults | 59.7 | 52 | 29 | 33; 142 (32; 120) | 71; 834; 16,407 (67; 145; 3,075) | 3,126; 1,512; 41 | 0.5 |
+| The bare program | 59.2 | | 28 | (9.4; 45) | (43; 82; 1,122) | | |
+| Defaults | 59.7 | 58 | 33 | 32; 130 (31; 119) | 64; 166; 20,550 (61; 113; 701) | 4,264; 1,287; 62 | 0.5 |
+| The bare program | 59.3 | | 33 | (8.5; 41) | (37; 67; 1,238) | | |
+| `static_hash`; it refused 0.8%, and 569 chunks missed the drain timeout | 54.1 | 93 | 34 | 36; 367 (35; 348) | 9,104; 40,610; 56,662 (7,733; 40,836; 56,809) | 0; 1,030; 0 | 1.6 |
+| TLS | 59.8 | 53 | 35 | 35; 132 (35; 117) | 72; 1,238; 19,250 (68; 127; 953) | 3,998; 1,735; 49 | 0.5 |
+| Disks, at 18 Gb/s | 18.0 | 41 | 35 | 25; 72 (25; 72) | 31; 50; 101 (30; 47; 86) | 242; 408; 17 | 0.5 |
+
+| Where the time went | The first run | The third run |
+| --- | --- | --- |
+| **It took**; the limit is 41 s | **55 s** | **58 s** |
+| Tap machines finished: half; 90%; last | 40; 40; 55 s | 40; 40; 57 s |
+| Ingress and reassembly | 49; 54; 57 s | 49; 56; 59 s |
+| Decode; sink | 53; 54; 55 s, and 40; 40; 55 s | 53; 57; 57 s, and 40; 41; 57 s |
+| Tap machines: computing; in the kernel; tunnel; withheld; idle | 3; 4; 21; 9; 63% | 3; 4; 21; 8; 64% |
+| Ingress machines | 5; 5; 29; 9; 51% | 5; 5; 29; 9; 51% |
+| Decode machines | 9; 5; 42; 7; 37% | 9; 5; 41; 9; 36% |
+| Feature extraction machines; classification is alike | 6; 5; 38; 9; 43% | 6; 5; 39; 12; 37% |
+| Sink machines | 7; 7; 42; 9; 35% | 7; 7; 43; 7; 36% |
+| Packets per second of a tap; an ingress; a decode; a sink machine | 13,000; 12,000; 14,000; 13,000 | 13,000; 12,000; 16,000; 14,000 |
+| A typical small chunk waits, ms | 11 at and from its tap, 5 and 7 for the two backups, 4 for delivery, and 2 per other hop | 11, 4 and 7, 3, and 2 |
+| The slowest 1% of small chunks, ms | 959 at and from their taps, 73 for admission | 187, and 252 for admission and the log, 80 for the backup |
+| A typical elephant chunk, ms | 33 at and from its tap, 13 and 9 for the two backups | 29, 9 and 8 |
+| The slowest 1% of elephant chunks | 21 s at their taps | 22 s at their taps |
+| Why the last were last | A slower machine: the latest elephants' taps lost 2.0, 1.2 and 0.6 cores | The same: 1.7, 0.8 and 1.0 cores |
+
+**The failure.** The network cut off the leader's machine and the first of every role, between 24.2 and 26.3 s. Nothing was lost, and unaffected streams kept 98% of their throughput: small ones 99.7%, and elephants 92%.
+Every partition had two complete copies at 31.2 s. The longest stall of the run was 4.9 s, within P3 but over that scenario's 3 s.
+
+What is still missed:
+
+- **The small streams' p99** is 2.7, 2.9 and 3.9 times the bare program's, against a limit of 3, and 19 to 36 ms over the goal of 100 ms. The median takes 32 ms over nine hops, whose tunnels use 40% of the light machines, and the bare program has two hops.
+- **The elephants' p99** is 0.7 to 3.1 s, and the bare program's 1.1 s. 5% of their chunks still wait at a healthy tap while other holders are tried, which takes 2 to 3 s for each.
+- **The first run had 1.1 map versions per second,** against a limit of 1. I did not find out why.
+- **The controller** has 7,200 lines, against a goal of 5,315. Without its moves and the handovers the load is not delivered, as `static_hash` shows; its single rules were not measured against their absence here.

@@ -20,7 +20,8 @@ The manual explains the models of the [control plane](../docs/control-plane.md) 
 | A holder drains or is full, or both are in one zone | The copy moves. |
 | A shard stays 7% above its share, or 2% while it is congested | It sheds partitions, heavy ones first. A sink needs ten times the evidence. Beside a partition of over half a share, a primary that is neither congested nor busy keeps half of the usual load, and its backup all of it. Such a partition keeps its backup unless that is busy, has a slow disk or receives three of them. |
 | A shard stays 14% below its share, as after a join | It takes partitions from its neighbors. |
-| A heavy stream has lagged at its tap for 4 s | The neighbor with the shortest delay becomes its standby, ever less often. Two holders are exchanged and replaced in turn. |
+| The primary of a lagging heavy stream has tried its standby | The shard with the shortest delay replaces that, ever less often; neighbors without a heavy partition go first. Two holders are exchanged and replaced in turn, from 4 s of lag on. |
+| A partition with a standby has 70% of a share, and its shard has no other like it | It does not move for load. |
 
 A new primary makes its streams replay, so moves are restrained. The target must be neither congested nor busier. A role moves a sixth of its load at once and
 then 1.9% per second; shards that are congested or far above their share have another third and 3.9%. [Those budgets follow from the replay](sudden-elephants.md#constants-that-follow-from-the-cost-of-a-move). Drains, joins and slow nodes are exempt. In an overload, after a

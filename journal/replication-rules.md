@@ -69,7 +69,8 @@ remedy's cost: 1 s plus a copy of the partition at 50 MB/s, and three times that
 | --- | --- |
 | A backup's link is slow | Makes the standby the backup, which fetches the older payloads as excess traffic. |
 | The primary itself is slow | Checkpoints the streams with a long replay, asks its backup to campaign, and redirects its taps. If only the standby is fast, that first becomes the backup. |
-| A live stream with most of its partition's bytes has arrived without a pause for 1 s, and its tap's backlog is not falling | Replaces itself, or its backup if that is the limit, by a holder that is not slow. The rates of these trials pass to the successor, and a holder is tried again only if it was 1.5 times as fast, or after 30 s. |
+| A live stream with most of its partition's bytes has arrived without a pause for 1 s, at under 1.2 times its source's rate | Replaces its backup if that is the limit, twice at most, and otherwise itself, by a holder that is not slow. The rates of these trials pass to the successor. A holder gets the same duty again only if it was 1.5 times as fast, or after 30 s, and the controller is asked to replace it. |
+| The followers have exchanged their duties | The new backup's backfill waits for a checkpoint, for at most 0.6 s. |
 
 Every 0.5 s, a primary moves at most a quarter of the bytes concerned, heaviest partitions first. The waits between one partition's moves double up to 128 s, because its own load may be the cause, and a stream that has just become heavy first waits for the controller to make room.
 Nothing moves for 8 s after a takeover, whose backlog explains the delays, nor a partition that receives a file, which fills any holder's queues. The controller enters these changes into the map

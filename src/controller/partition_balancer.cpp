@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "routing/epoch.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -25,7 +27,8 @@ constexpr Duration kPinTime = 30s;
 /// Streams are catching up after a failure for at most this long, while this fraction of the partitions has a backlog.
 constexpr Duration kMaxCatchUpTime = 30s;
 constexpr double kMinBackloggedFraction = 0.1;
-/// By then a lagging stream has tried its holders.
+/// A stream lags for this long before it gets another standby, which copies nothing, or other full holders.
+constexpr Duration kMinStandbyLagTime = 500ms;
 constexpr Duration kMinLagTime = 4s;
 
 /// A new primary makes its streams replay, which takes the capacity that a stage lacks, and adds none that is needed.
@@ -121,7 +124,10 @@ void PartitionBalancer::pin_costly_partitions(const RoleView& view, const std::v
   view.visit_reports([&](ShardId /*primary*/, const LogReport& report) {
     for (const LeadershipChange& change : report.leadership_changes) {
       if (change.partition < partitions.size() && change.is_planned) {
-        planner.freeze_partition(change.partition);
+        // The change is still to be adopted.
+        if (is_term_of_epoch(change.term, partitions[change.partition].epoch)) {
+          planner.freeze_partition(change.partition);
+        }
         histories_[change.partition].pin_end_time = now_ + kPinTime;
       }
     }
@@ -171,9 +177,11 @@ void PartitionBalancer::review_lags(const RoleView& view, const std::vector<Part
       }
       history.lag_time += kLoadControl.move_interval;
       // A stream may saturate any holders, as the upload of a file does.
-      const double delay_s =
-          to_seconds(kMinLagTime) * std::exp2(static_cast<double>(history.replaced_nodes.size()) / 2);
-      if (view.is_planning_round && to_seconds(history.lag_time) >= delay_s && planner.is_stable(load.partition)) {
+      const bool has_one_standby = partitions[load.partition].standbys.size() == 1;
+      const double delay_s = to_seconds(has_one_standby ? kMinStandbyLagTime : kMinLagTime) *
+                             std::exp2(static_cast<double>(history.replaced_nodes.size()) / 2);
+      if (view.is_planning_round && (!has_one_standby || load.lag == PartitionLag::kAllHolders) &&
+          to_seconds(history.lag_time) >= delay_s && planner.is_stable(load.partition)) {
         history.lag_time = {};
         planner.replace_candidate(load.partition, history.replaced_nodes);
       }

@@ -42,6 +42,10 @@ constexpr double kMaxCpuUtilization = 0.85;
 /// A node that a lagging partition has left earlier than this many others is tried again.
 constexpr size_t kMaxReplacedNodeCount = 4;
 
+double get_min_oversized_load(const Layout& layout) {
+  return std::max(kMaxLightLoad, kMinOversizedLevel * layout.get_full_load(kTransmit));
+}
+
 bool has_several_zones(const RoleView& view) {
   std::set<std::string_view> zones;
   for (size_t node = 0; node < view.nodes.size(); ++node) {
@@ -105,7 +109,7 @@ MovePlanner::MovePlanner(const RoleView& view, std::vector<PartitionInfo>& parti
 }
 
 double MovePlanner::compute_common_level(LoadDirection direction) {
-  const double min_oversized_load = std::max(kMaxLightLoad, kMinOversizedLevel * layout_.get_full_load(kTransmit));
+  const double min_oversized_load = get_min_oversized_load(layout_);
   double total_level = 0;
   double count = 0;
   for (const ShardId shard : layout_.get_eligible_shards()) {
@@ -242,13 +246,21 @@ void MovePlanner::replace_candidate(PartitionId id, std::vector<NodeId>& replace
   PartitionInfo& partition = partitions_[id];
   const std::span recent_nodes = std::span(replaced_nodes).last(std::min(replaced_nodes.size(), kMaxReplacedNodeCount));
   const StandbyPlanner standby_planner(view_);
-  const std::optional<ShardId> target = layout_.choose_neighbor(partition.holders[0].shard, [&](ShardId shard) {
-    const bool is_allowed = std::ranges::count(recent_nodes, shard.node) == 0 && view_.may_take_load(shard) &&
-                            shards_[shard].heavy_loads[kTransmit] < get_load(id) / 2 &&
-                            (partition.standbys.empty() ? may_become_backup(id, shard)
-                                                        : standby_planner.may_replace_standby(partition, shard.node));
-    return is_allowed ? to_seconds(view_.observations[shard.node].mean_delay) : INFINITY;
-  });
+  // Any shard will do, because the neighbors may all be slow, or have heavy partitions themselves.
+  const auto get_cost = [&](ShardId shard) {
+    return std::tuple(shards_[shard].heavy_loads[kReceive] >= get_load(id) / 2,
+                      layout_.get_distance(partition.holders[0].shard, shard) > 2 * Layout::kFollowerDistance,
+                      view_.observations[shard.node].mean_delay);
+  };
+  std::optional<ShardId> target;
+  for (const ShardId shard : layout_.get_eligible_shards()) {
+    if (std::ranges::count(recent_nodes, shard.node) == 0 && view_.may_take_load(shard) &&
+        shards_[shard].heavy_loads[kTransmit] < get_load(id) / 2 && (!target || get_cost(shard) < get_cost(*target)) &&
+        (partition.standbys.empty() ? may_become_backup(id, shard)
+                                    : standby_planner.may_replace_standby(partition, shard.node))) {
+      target = shard;
+    }
+  }
   if (partition.standbys.empty()) {
     // Two holders hand nothing over, so the controller exchanges them, and replaces the backup, in turn.
     const bool replaces_backup = target && replaced_nodes.size() % 2 == 1;
@@ -260,6 +272,7 @@ void MovePlanner::replace_candidate(PartitionId id, std::vector<NodeId>& replace
     const PartitionInfo before = partition;
     partition.standbys[0] = view_.make_holder(*target, HolderState::kBackfilling);
     finish_holder_change(before, partition);
+    shards_[*target].heavy_loads[kReceive] += get_load(id);
     is_frozen_[id] = has_moved_ = true;
   }
 }
@@ -298,6 +311,11 @@ std::optional<MovePriority> MovePlanner::judge_move(PartitionId id, LoadDirectio
       !view_.may_take_load(target) || !has_budget(target, direction, excess > 0) ||
       // Swaps are spread over many targets, whose budgets limit them.
       ((direction == kReceive || excess <= 0) && !has_budget(source, direction, excess > 0))) {
+    return std::nullopt;
+  }
+  // It fills any shard, and may get slower paths there. If it lags, its holders find faster ones without a backfill.
+  if (get_load(id) > get_min_oversized_load(layout_) && !partitions_[id].standbys.empty() &&
+      from.heavy_loads[direction] < kMinSeparationGain * get_load(id)) {
     return std::nullopt;
   }
   if (source_level > view_.observations[source.node].max_level) {

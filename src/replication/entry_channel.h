@@ -48,6 +48,8 @@ struct Session {
   /// The last index in PrimaryUpdate::redundant_payloads. A standby has no payload above the manifest's last index and
   /// `hedged_index`.
   EntryIndex redundant_index = 0;
+  /// The committed entries that the follower lacks, until their backfill starts.
+  std::vector<IndexRange> backfill_ranges;
 };
 
 /// Ends `session`, if it is not null, and forgets it.

@@ -15,6 +15,8 @@ enum class PartitionLag : uint8_t {
   kLongTransfer,
   /// Neither is too slow: the stream is draining a backlog.
   kCatchUp,
+  /// One of them is, and the primary has tried its followers. Only a report to the controller has this value.
+  kAllHolders,
 };
 
 }  // namespace eagerpipe

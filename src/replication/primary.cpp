@@ -130,6 +130,7 @@ void Primary::run_tick(Duration write_delay) {
           !store_.get_partition(partition).has_holes()) {
         end_session(replica.session);
       }
+      start_due_backfill(partition, replica);
     }
     // A failed follower stays listed while nothing can replace it. If it is the only one, it cannot succeed this
     // primary without a new epoch, so the leading controller answers for it.
@@ -339,15 +340,12 @@ Primary::Replica* Primary::find_replica(PartitionId partition, SessionId session
 void Primary::send_missing_entries(Replica& replica, const MissingEntries& missing) {
   const std::shared_ptr<Session> session = replica.session;
   const EntryIndex tail_index = session->manifest_committed_index + 1;
-  std::vector<IndexRange> backfill_ranges;
   for (const auto& [first_index, end_index] : missing.ranges) {
     if (first_index < tail_index) {
-      backfill_ranges.push_back({first_index, std::min(end_index, tail_index)});
+      session->backfill_ranges.push_back({first_index, std::min(end_index, tail_index)});
     }
   }
-  if (!backfill_ranges.empty()) {
-    replica.link->get_backfill_channel().send_backfill(session, backfill_ranges);
-  }
+  start_due_backfill(session->partition, replica);
   session->is_streaming = true;
   for (const EntryPointer& entry : std::exchange(session->unsent_entries, {})) {
     const EntryIndex index = entry->fields.index;
@@ -361,6 +359,14 @@ void Primary::send_missing_entries(Replica& replica, const MissingEntries& missi
   }
   replica.link->queue_commit(session);
   transfers_.has_follower_unblocked = true;
+}
+
+void Primary::start_due_backfill(PartitionId partition, Replica& replica) {
+  if (replica.session && !replica.session->has_ended && !replica.session->backfill_ranges.empty() &&
+      (context_.loop.get_time() >= replica.backfill_time || handler_->prepare_move(partition))) {
+    replica.link->get_backfill_channel().send_backfill(replica.session,
+                                                       std::exchange(replica.session->backfill_ranges, {}));
+  }
 }
 
 void Primary::await_sync(PartitionId partition) {

@@ -108,6 +108,8 @@ class Primary final : private FollowerLinkHandler {
     /// For how many ticks the follower has owed the acknowledgment of `probe_index`.
     EntryIndex probe_index = 0;
     uint32_t probe_tick_count = 0;
+    /// A new backup's backfill waits until this time for the role's checkpoints, which release most of its entries.
+    TimePoint backfill_time;
 
     PayloadScope get_scope() const {
       return !is_standby ? PayloadScope::kAll : is_awaited ? PayloadScope::kUncommitted : PayloadScope::kNone;
@@ -136,6 +138,10 @@ class Primary final : private FollowerLinkHandler {
     double recent_byte_rate = 0;
     double usual_byte_rate = 0;
     HolderTrials trials;
+    /// At the latest report of a lag, that stream had most of the partition's bytes.
+    bool has_dominant_stream = false;
+    /// Its stream lags, and neither follower promises to be faster.
+    bool needs_other_standby = false;
     /// Of the latest request for a proof of leadership, and of the latest one that is answered.
     TimePoint proof_request_time;
     TimePoint proof_time;
@@ -187,6 +193,7 @@ class Primary final : private FollowerLinkHandler {
   /// Null if the session has ended.
   Replica* find_replica(PartitionId partition, SessionId session);
   void send_missing_entries(Replica& replica, const MissingEntries& missing);
+  void start_due_backfill(PartitionId partition, Replica& replica);
   /// Gives the entry the next index, and adds it to this shard's copy.
   EntryPointer store_entry(PartitionId partition, PayloadWriter& payload, const EntryHeader& header);
   /// Gives a new entry to a follower that does not get it from a writer.
@@ -217,6 +224,7 @@ class Primary final : private FollowerLinkHandler {
   void end_round();
   /// Replaces the holder that limits a lagging stream by one that is, or may be, faster.
   void relieve_lag(PartitionId partition, PartitionLag lag, double stream_byte_rate);
+  PartitionLag get_reported_lag(PartitionId partition) const;
   bool may_hand_over(PartitionId partition) const;
   /// The standby becomes the successor's backup unless `keeps_payloads`.
   bool try_hand_over(PartitionId partition, bool keeps_payloads);

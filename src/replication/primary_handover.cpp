@@ -1,5 +1,6 @@
 // The part of Primary that moves partitions away from a slow backup, or from this shard if it is the slow one.
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include <spdlog/spdlog.h>
@@ -116,7 +117,9 @@ bool Primary::try_leave_backup(PartitionId partition) {
   const FollowerLink& standby = *partitions_[partition].replicas[1].link;
   const Duration standby_delay =
       std::max({standby.get_delay().get().value_or(0s), standby.get_base_delay(), standby.get_shard_delay()});
-  if (backup.get_slowness().get_duration() < get_remedy_cost(store_.get_partition(partition).used_bytes) ||
+  // A stream that has more to send keeps a queue on the link to any backup, so only its trials can compare them.
+  if ((lags_.contains(partition) && partitions_[partition].has_dominant_stream) ||
+      backup.get_slowness().get_duration() < get_remedy_cost(store_.get_partition(partition).used_bytes) ||
       !is_clearly_slower(*backup.get_delay().get(), standby_delay) || !try_exchange_followers(partition)) {
     return false;
   }
@@ -156,8 +159,11 @@ void Primary::end_round() {
 
 void Primary::relieve_lag(PartitionId partition, PartitionLag lag, double stream_byte_rate) {
   Partition& state = partitions_[partition];
+  using Duty = HolderTrials::Duty;
+  state.needs_other_standby = false;
+  state.has_dominant_stream = lag != PartitionLag::kLongTransfer && state.recent_byte_rate <= 2 * stream_byte_rate;
   if ((lag != PartitionLag::kInput && lag != PartitionLag::kReplication) || !moves_partitions_ || !state.may_move() ||
-      !state.trials.is_move_due() || is_catching_up() || is_handing_over(partition)) {
+      is_catching_up() || is_handing_over(partition)) {
     return;
   }
   // A stream that shares its path with many others would lag on any holder. So would one that has just become heavy,
@@ -170,37 +176,56 @@ void Primary::relieve_lag(PartitionId partition, PartitionLag lag, double stream
   const Duration backup_delay = backup.link->get_shard_delay();
   const Duration standby_delay = standby.link->get_shard_delay();
   const bool is_shard_slow = is_clearly_slower(shard_delay_, std::min(backup_delay, standby_delay));
-  // A stream that fills the stages would lag on any holder too.
-  if (!is_shard_slow && handler_->has_backlog(partition)) {
+  // A stream that fills the stages would lag on any holder too. A new standby must have answered to be judged.
+  if ((!is_shard_slow && handler_->has_backlog(partition)) || (!is_usable(standby) && !standby.is_stalled)) {
     return;
   }
-  const auto may_be_faster = [&](const Replica& replica, Duration replaced_delay) {
-    return is_usable(replica) && state.trials.was_faster(replica.link->get_shard(), stream_byte_rate)
+  // The controller needs up to 2 s, so it is asked for the next candidate while this one is on trial.
+  state.needs_other_standby = std::ranges::any_of(std::array{Duty::kPrimary, Duty::kBackup}, [&](Duty duty) {
+    return state.trials.was_faster(standby.link->get_shard(), duty, stream_byte_rate) == false;
+  });
+  if (!state.trials.is_measured()) {
+    return;
+  }
+  const auto may_be_faster = [&](const Replica& replica, Duty duty, Duration replaced_delay) {
+    return is_usable(replica) && state.trials.was_faster(replica.link->get_shard(), duty, stream_byte_rate)
                                      .value_or(!is_clearly_slower(replica.link->get_shard_delay(), replaced_delay));
   };
-  const bool may_standby_lead = may_be_faster(standby, shard_delay_);
-  if (lag == PartitionLag::kReplication && !is_shard_slow && may_be_faster(standby, backup_delay)) {
-    if (const ShardId former_backup = backup.link->get_shard(); try_exchange_followers(partition)) {
-      state.trials.record_move(former_backup, stream_byte_rate);
+  if (lag == PartitionLag::kReplication && !is_shard_slow && !state.trials.has_exhausted_backups()) {
+    const ShardId former_backup = backup.link->get_shard();
+    if (may_be_faster(standby, Duty::kBackup, backup_delay) && try_exchange_followers(partition)) {
+      state.trials.record_trial(former_backup, Duty::kBackup, stream_byte_rate);
+      state.needs_other_standby = false;
+    } else {
+      state.needs_other_standby = true;
     }
-  } else if (may_be_faster(backup, shard_delay_) &&
-             !(may_standby_lead && is_clearly_slower(backup_delay, standby_delay))) {
-    if (try_hand_over(partition, !is_shard_slow && !may_standby_lead)) {
-      state.trials.record_move(context_.id, stream_byte_rate);
-    }
-  } else if (may_standby_lead) {
+    return;
+  }
+  const bool may_standby_lead = may_be_faster(standby, Duty::kPrimary, shard_delay_);
+  const bool may_backup_lead = may_be_faster(backup, Duty::kPrimary, shard_delay_);
+  if (!may_backup_lead && !may_standby_lead) {
+    state.needs_other_standby = true;
+  } else if (!state.trials.is_handover_due()) {
+    return;
+  } else if (!may_backup_lead || (may_standby_lead && is_clearly_slower(backup_delay, standby_delay))) {
     // It gets the partition as soon as it has the payloads.
-    try_exchange_followers(partition);
+    state.needs_other_standby &= !try_exchange_followers(partition);
+  } else if (try_hand_over(partition, !is_shard_slow && !may_standby_lead)) {
+    state.trials.record_trial(context_.id, Duty::kPrimary, stream_byte_rate);
+    state.needs_other_standby = false;
   }
 }
 
 bool Primary::may_hand_over(PartitionId partition) const {
   const PartitionInfo& assignment = get_assignment(partition);
+  const auto is_running = [this](const RetiredHolder& retired) {
+    return context_.map.get().is_incarnation_running(retired.shard.node, retired.incarnation);
+  };
   // The map must be able to follow, or this shard would reclaim the partition. A second handover waits until the map
   // shows the first, and none interrupts a repair.
   return partitions_[partition].may_move() && find_complete_backup(partition).is_valid() &&
          context_.loop.get_time() - context_.map.get_confirmation_time() <= kMaxConfirmationAge &&
-         assignment.get_primary() == context_.id && assignment.retired_holders.empty();
+         assignment.get_primary() == context_.id && std::ranges::all_of(assignment.retired_holders, is_running);
 }
 
 bool Primary::try_hand_over(PartitionId partition, bool keeps_payloads) {
@@ -260,6 +285,7 @@ bool Primary::try_exchange_followers(PartitionId partition) {
   }
   spdlog::debug("partition {} exchanges its backup and its standby", partition);
   handler_->prepare_move(partition);
+  state.replicas[0].backfill_time = context_.loop.get_time() + kMaxPreparationTime;
   ++exchange_count_;
   choose_followers(partition);
   return true;

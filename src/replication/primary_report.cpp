@@ -53,6 +53,21 @@ void Primary::report_lag(PartitionId partition, PartitionLag lag, double stream_
   relieve_lag(partition, entry.first, stream_byte_rate);
 }
 
+PartitionLag Primary::get_reported_lag(PartitionId partition) const {
+  const auto lag = lags_.find(partition);
+  if (lag == lags_.end()) {
+    return PartitionLag::kNone;
+  }
+  // The controller replaces the map's standby. That is this primary's, at the latest once the map has its backup.
+  const Partition& state = partitions_[partition];
+  const Holders& standbys = get_assignment(partition).standbys;
+  return state.needs_other_standby && state.has_backup_and_standby() && !standbys.empty() &&
+                 (standbys[0].shard == state.replicas[1].link->get_shard() ||
+                  find_complete_backup(partition).is_valid())
+             ? PartitionLag::kAllHolders
+             : lag->second.first;
+}
+
 void Primary::add_to_report(LogReport& report) const {
   std::map<std::pair<ShardId, uint64_t>, Duration> delays;
   for (const auto& [id, link] : links_.get_links()) {
@@ -65,9 +80,7 @@ void Primary::add_to_report(LogReport& report) const {
     const Partition& state = partitions_[partition];
     if (const auto bytes_per_s = static_cast<uint64_t>(state.byte_rate.get_rate(now));
         bytes_per_s > 0 || lags_.contains(partition)) {
-      const auto lag = lags_.find(partition);
-      report.partition_loads.push_back({partition, bytes_per_s,
-                                        lag == lags_.end() ? PartitionLag::kNone : lag->second.first,
+      report.partition_loads.push_back({partition, bytes_per_s, get_reported_lag(partition),
                                         store_.get_partition(partition).header.committed_index});
     }
     if (const LogUsage usage = get_usage(partition); usage.used_bytes >= usage.capacity_bytes) {

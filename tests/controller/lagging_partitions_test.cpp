@@ -35,15 +35,15 @@ class LaggingPartitionsTest : public RoleFixture {
   }
 };
 
-TEST_F(LaggingPartitionsTest, LastingLagGetsOtherStandbysAndKeepsItsFullHolders) {
+TEST_F(LaggingPartitionsTest, LagWithAllHoldersGetsOtherStandbysAndKeepsItsFullHolders) {
   start_with_heavy_stream();
   const PartitionInfo before = partitions[0];
-  ASSERT_THAT(run_for(3s, PartitionLag::kInput), testing::IsEmpty());
+  ASSERT_THAT(run_for(20s, PartitionLag::kInput), testing::IsEmpty());
   std::set<NodeId> standby_nodes = {before.standbys[0].shard.node};
-  for (const Holders& holders : run_for(20s, PartitionLag::kInput)) {
+  for (const Holders& holders : run_for(3500ms, PartitionLag::kAllHolders)) {
     standby_nodes.insert(holders.back().shard.node);
   }
-  EXPECT_EQ(standby_nodes.size(), 4U);
+  EXPECT_EQ(standby_nodes.size(), 5U);
   EXPECT_EQ(partitions[0].holders, before.holders);
 }
 
@@ -59,14 +59,14 @@ TEST_F(LaggingPartitionsTest, TwoHoldersAreExchangedAndReplacedInTurn) {
 
 TEST_F(LaggingPartitionsTest, BacksOffForAStreamThatSaturatesAnyHolders) {
   start_with_heavy_stream();
-  run_for(300s, PartitionLag::kReplication);
-  EXPECT_LE(run_for(300s, PartitionLag::kReplication).size(), 2U);
+  ASSERT_THAT(run_for(300s, PartitionLag::kAllHolders), testing::Not(testing::IsEmpty()));
+  EXPECT_LE(run_for(300s, PartitionLag::kAllHolders).size(), 2U);
 }
 
 TEST_F(LaggingPartitionsTest, MovesNothingInAnOverload) {
   start_with_heavy_stream();
   is_overloaded = true;
-  EXPECT_THAT(run_for(30s, PartitionLag::kInput), testing::IsEmpty());
+  EXPECT_THAT(run_for(30s, PartitionLag::kAllHolders), testing::IsEmpty());
 }
 
 TEST_F(LaggingPartitionsTest, PartitionsMoveForLoadOnlyAfterTheirLongTransfers) {
@@ -103,7 +103,7 @@ TEST_F(LaggingPartitionsTest, NewStandbyIsTheNeighborWithTheShortestDelay) {
   for (NodeId node = 0; node < 8; ++node) {
     mean_delays[node] = node == fastest_node ? 2ms : 9ms;
   }
-  EXPECT_EQ(run_for(5s, PartitionLag::kInput).at(0).back().shard.node, fastest_node);
+  EXPECT_EQ(run_for(5s, PartitionLag::kAllHolders).at(0).back().shard.node, fastest_node);
 }
 
 }  // namespace

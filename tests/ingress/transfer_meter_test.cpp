@@ -37,12 +37,22 @@ TEST_F(TransferMeterTest, ReportsChunksThatArriveWithoutAPauseForASecond) {
 }
 
 TEST_F(TransferMeterTest, StreamCatchesUpOnlyWhileItsBacklogFallsQuickly) {
+  // The source produces a chunk every 100 ms.
   backlog_change_ = kChunkBytes;
-  EXPECT_EQ(transfer_chunks(50, 100ms, 0ms), PartitionLag::kInput);
+  EXPECT_EQ(transfer_chunks(50, 200ms, 0ms), PartitionLag::kInput);
   backlog_change_ = -kChunkBytes / 10;
-  EXPECT_EQ(transfer_chunks(10, 100ms, 0ms), PartitionLag::kInput);
+  EXPECT_EQ(transfer_chunks(10, 90ms, 0ms), PartitionLag::kInput);
   backlog_change_ = -kChunkBytes / 4;
-  EXPECT_EQ(transfer_chunks(10, 100ms, 0ms), PartitionLag::kCatchUp);
+  EXPECT_EQ(transfer_chunks(14, 75ms, 0ms), PartitionLag::kCatchUp);
+}
+
+TEST_F(TransferMeterTest, ChunksThatTheTapSendsInBurstsAreNoCatchUp) {
+  // The tap sends four chunks at once, so each of the last three announces a smaller backlog than its predecessor.
+  for (int count = 0; count < 100; ++count) {
+    backlog_change_ = count % 4 == 0 ? 7 * kChunkBytes : -kChunkBytes;
+    const PartitionLag lag = transfer_chunks(1, 200ms, 0ms);
+    EXPECT_TRUE(count < 12 || lag == PartitionLag::kInput) << count;
+  }
 }
 
 TEST_F(TransferMeterTest, OneLongPauseIsNoLag) {
