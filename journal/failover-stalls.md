@@ -21,11 +21,12 @@ The price is that clients of 0.3.0, which only read the map, find a new primary 
 
 ## What followed from it
 
-The table's build had none of these three changes, and the runs were not repeated with them.
+The table's build had none of these four changes, and the runs were not repeated with them.
 
 - **An idle role is repaired at once.** Otherwise requests that need every primary failed for longer, for no gain.
 - **A client that finds its primary down in the map searches at once.** Only a link's fault started a search, and no link is opened to a node that is down. A simulated storm stalled for 2.4 s instead of 1.4.
 - **A new primary's streams yield if any holder is down,** since the map no longer shows an incomplete backup by then.
+- **A new leader holds down a node that the stored map lists as down.** It used to recognize one by its having no partitions. A slow node otherwise returned after 10 s, and stalled streams for 5.7 s.
 
 ## Still missed
 

@@ -162,7 +162,7 @@ A second gap of 2.3 s, of unknown cause, ended 13.4 s after the runner's record 
 The questions: do [these changes](lagging-elephants.md) shorten the elephants' tail on real machines as they do in the simulator, and does the
 [deferred repair](failover-stalls.md) keep the replication limit at this size? What do all moves gain over `static_hash`?
 
-The product is `85b99e54` with both changes, link-time optimization and no profile. It lacks the later changes to admission and for sudden elephants, and the last rule for idle roles and the search in the second journal.
+The product is `85b99e54` with both changes, link-time optimization and no profile. It lacks the later changes to admission and for sudden elephants, and the rules for idle roles, searches and new leaders in the second journal.
 The machines were as contended as the previous ones: ingress lost a median of 0.2 cores, and 0.8 at the 90th percentile. The bare program ran after each of the first three runs. No result was lost, repeated, reordered or wrong.
 
 | Run | Gb/s | Took, s | Healthy sites | Small p50; p99, ms (healthy) | Elephant p50; p90; p99, ms (healthy) | Moves of streams; of partitions; handovers | Map versions per s |

@@ -318,7 +318,8 @@ RoleView Controller::update_role_view(LogRole& role) {
     if (member != nullptr) {
       view.observations[id] = {.reports = member->heartbeat.reports,
                                .is_confirmed = member->heartbeat.map_version >= role.failure_version,
-                               .heartbeat_delay = membership_.get_detector().get_heartbeat_delay(*member)};
+                               .heartbeat_delay = membership_.get_detector().get_heartbeat_delay(*member),
+                               .was_down = id < stored_map_->nodes.size() && !stored_map_->nodes[id].is_running()};
     }
   }
   // Further failures must not postpone the repairs without a limit.

@@ -81,11 +81,11 @@ bool HolderHealth::update(RoleView& view, const std::vector<PartitionInfo>& part
   const std::vector<NodeId> nodes = view.list_nodes();
   for (const NodeId node : nodes) {
     follow_membership(view, node);
-    // The previous leader may have avoided a node that holds nothing.
+    // The previous leader may have avoided a node that holds nothing, or deferred the repair of one that was down.
     const auto is_holder = [node](const PartitionInfo& partition) {
       return std::ranges::any_of(partition.holders, [node](const Holder& holder) { return holder.shard.node == node; });
     };
-    if (is_new_leader && std::ranges::none_of(partitions, is_holder)) {
+    if (is_new_leader && (view.observations[node].was_down || std::ranges::none_of(partitions, is_holder))) {
       records_[node].failure.start(now, kFailureExclusion);
     }
     view.observations[node].is_impaired = !records_[node].fault.empty();

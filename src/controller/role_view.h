@@ -28,6 +28,8 @@ struct NodeObservation {
   Duration mean_delay{};
   /// For how long its next heartbeat has been overdue.
   Duration heartbeat_delay{};
+  /// The stored map lists it as down.
+  bool was_down = false;
   /// Why routes cannot pass through it; usually empty.
   std::string link_error;
 };
