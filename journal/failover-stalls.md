@@ -32,3 +32,6 @@ The table's build had none of these four changes, and the runs were not repeated
 
 A silent decoder stalled streams for 2.1 s in two earlier runs at 14 Gb/s, against the goal of 2 s, and for 1.5 s without etcd; a killed one for 0.5 and 0.2 s. Each run had lost an ingress node and a sink in the 10 s before.
 The controller needs 1.5 s to declare a stage node down. It was not measured again.
+
+Three ingress nodes with four ports of 8 Mb/s at 43%, of which one pauses for 3 s, miss P3's 80% for unaffected streams. Their worst second has 44 to 70% in four simulated seeds, and had 50 to 79% before this change.
+Nothing collapses: the longest stall is 3.6 s, and in the first seed the backlog is gone 6 s after the fault. The survivors' ports are 98% busy meanwhile. I did not find out which traffic takes the unaffected streams' share; the pause and the node's return each cause a dip.
