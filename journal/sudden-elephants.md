@@ -22,7 +22,7 @@ The guesses were grants, window growth and credit. Those cost little: with no mo
 | Full ports of a stage were no urgent excess, because the new stream is excess traffic and causes no standing delay. Earlier streams had spent the budget of planned moves. | Two or three such streams shared a decoder for 6 s without a move, and one stayed 2.3 s behind | Network delay beside a heavy stream is urgent |
 | After a handover the controller ignored the new primary's rates until the map showed it | The partition seemed idle, so its former primary counted as slow, and got nothing for 30 s | The estimate follows whichever shard reports the partition |
 
-The first rules alone, on six ingress nodes with one stream of 280 Mb/s that changes every 3 s:
+These runs switch rules off, on six ingress nodes with one stream of 280 Mb/s that changes every 3 s:
 
 | Switched off | p99, ms |
 | --- | --- |
@@ -68,6 +68,10 @@ Three things stand in the way. The p99 allows one stream a second above the limi
 
 The changes above first gave `noisy_holders` 795; 13,705 ms and 6,051 moves. The backfills off one slow node delayed others, a shortage counted six times as evidence, and within 20 s every ingress node had been found slow.
 For 6 s after such a verdict, another node's evidence now grows no faster than time. The run then had five verdicts on different nodes in 150 s.
+
+The new timing also failed `StreamsOpenWithoutHeadroomAndYieldAfterAFailure`, which had failed three other seeds of three before. A recovering stream's backlog had a fifth of its rate as its weight, but a new stream
+that yields had all of its own, in the same class. Both now have a fifth while a stage is overloaded; without that condition, 1 of 40 surges beyond the sink's ports stalled for 11 s. On four seeds, 0 instead of 0.8 to 3% of the established heavy streams' chunks are refused, and they lag by 8 s instead of 10.5.
+The results above precede this change.
 
 ## Each rule against its absence
 

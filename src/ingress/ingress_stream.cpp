@@ -478,10 +478,13 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
   begin.share.is_excess |= begin.is_surplus;
   // The rate that a stream has established while it began an overload must not outweigh other tenants' replays.
   const bool has_rate = !must_yield || !ingress_.get_admission().is_tenant_above_share(*tenant_usage_);
-  begin.share.weight = compute_weight(
-      has_rate ? rate_.get_established_rate() * (is_recovering_ ? kLoadControl.backlog_weight_factor : 1) : 0,
-      begin.chunk.sequence < result_count_ + (is_recovering_ ? 1 : 0) ? compute_urgent_bytes(begin.chunk.byte_count)
-                                                                      : begin.chunk.byte_count);
+  // Nor may it outweigh a failure's backlog, which is in the same class, at a stage that cannot carry both.
+  const bool yields_at_stage = must_yield && ingress_.get_selector().get_bottleneck().utilization > 1;
+  const double weight_factor = is_recovering_ || yields_at_stage ? kLoadControl.backlog_weight_factor : 1;
+  begin.share.weight = compute_weight(has_rate ? rate_.get_established_rate() * weight_factor : 0,
+                                      begin.chunk.sequence < result_count_ + (is_recovering_ ? 1 : 0)
+                                          ? compute_urgent_bytes(begin.chunk.byte_count)
+                                          : begin.chunk.byte_count);
   begin.chunk.is_quarantined = log_.is_quarantined(begin.chunk.sequence);
   begin.bypass = log_.get_bypass(begin.chunk.sequence);
   if (begin.bypass.kind == StageBypass::Kind::kAbort && log_.get_record().lanes.is_merged()) {
