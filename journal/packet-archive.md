@@ -122,3 +122,4 @@ Which of them limits the rate was not measured. Sending the reader's buffer with
 | With one node down, any query from before the archives' start exited with 11, although each chunk had its second copy | The map's times of lost disks decide, and whether that node is still a primary |
 | A lost `log` directory beside an intact map did not count as a lost disk | A log without files counts |
 | The shards list at different times, so chunks that were accepted in between passed for a gap, once in 1,500 queries | A listing with a gap is repeated, up to its own end |
+| One second after a total power loss, with all nodes up, an answer lacked the last accepted chunk and claimed to be complete | A partition that is not active is a problem. The moment before its first commit remains open, because holders list no uncommitted live entry. |

@@ -41,10 +41,27 @@ class QueryRunner {
       }
     }
     check_lost_disks();
+    check_partitions();
     return std::move(report_);
   }
 
  private:
+  /// A chunk is stored after its packets were captured.
+  bool may_select_new_chunks() const {
+    return min_unlisted_time_ns_ && *min_unlisted_time_ns_ / kNanosecondsPerSecond <= std::time(nullptr);
+  }
+
+  /// Until a partition has a primary again, its holders may not know that its last chunks were accepted.
+  void check_partitions() {
+    const auto count = std::ranges::count_if(caller_.get_map().ingress_partitions, [](const PartitionInfo& partition) {
+      return partition.state != PartitionState::kActive;
+    });
+    if (count > 0 && may_select_new_chunks()) {
+      report_.problems.push_back(
+          fmt::format("{} ingress partitions are unavailable, so their last packets may be missing", count));
+    }
+  }
+
   /// Whether the node's archive has lost chunks that the query may select. A chunk is stored after its packets were
   /// captured.
   bool has_lost_disk(const NodeInfo& node) const {
@@ -85,7 +102,7 @@ class QueryRunner {
       return partition.state != PartitionState::kActive || partition.get_primary().node == failed_node;
     });
     return failed_nodes.size() > 1 || failed_nodes.begin()->second.is_disabled || has_other_loss ||
-           (awaits_failover && *min_unlisted_time_ns_ / kNanosecondsPerSecond <= std::time(nullptr));
+           (awaits_failover && may_select_new_chunks());
   }
 
   void read_streams() {
