@@ -40,3 +40,9 @@ The evidence for the sum is from [real machines](full-size.md#with-fresh-candida
 
 - **A better order of trials among three holders is enough.** Alone it gained nothing. Two or three neighbors are often all slow, and the controller undid what the trials had found.
 - **Splitting a stream's payloads over both followers,** as the bare program does, would remove the backup's link as a limit. No holder would then be complete, which the repair and the handovers rely on.
+
+## The other scenarios
+
+One simulated run of each, on the final code. `stragglers` passes with a p99 of 72 ms for small streams and 75 for elephants, and so does `slow_of_three`.
+The 150 s of randomly slow holders **miss their limit of 300 ms** for the small streams' p99: it is 441 ms, and was 312 in one run just before these changes. Its elephants (910 ms) and 1,495 moves are within their limits.
+I did not find the cause, nor whether the difference is chance.
