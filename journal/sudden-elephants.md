@@ -67,7 +67,7 @@ Three things stand in the way. The p99 allows one stream a second above the limi
 | `balancing/new_elephants`, `joining_nodes` | **They fail, as before:** an imbalance of 1.16 to 1.22 (before 1.14 to 1.19; limit 1.1), a joined node's share of 0.82 (0.80; 0.85), and longest latencies of 123 and 111 ms (110 and 127; 100). The cause was not isolated. |
 
 The changes above first gave `noisy_holders` 795; 13,705 ms and 6,051 moves. The backfills off one slow node delayed others, a shortage counted six times as evidence, and within 20 s every ingress node had been found slow.
-For 6 s after such a verdict, another node's evidence now grows no faster than time. The run then had five verdicts on different nodes in 150 s.
+For 6 s after such a verdict, another node's evidence now grows no faster than time. The run then found six nodes slow in 150 s, at least 6 s apart.
 
 The new timing also failed `StreamsOpenWithoutHeadroomAndYieldAfterAFailure`, which had failed three other seeds of three before. A recovering stream's backlog had a fifth of its rate as its weight, but a new stream
 that yields had all of its own, in the same class. Both now have a fifth while a stage is overloaded; without that condition, 1 of 40 surges beyond the sink's ports stalled for 11 s. On four seeds, 0 instead of 0.8 to 3% of the established heavy streams' chunks are refused, and they lag by 8 s instead of 10.5.
