@@ -65,8 +65,49 @@ that order. On another machine, those threads and a single scan took it from 0.9
 | With it, 16 lanes | 15.6, 19.3 | 7.2, 7.3 |
 | With it, 10 lanes | 14.4, 14.8 | 7.2, 7.9 |
 
-No thread was then above 80% of its time, so the limit is a wait, and was not found. The runs last 4 to 7 s, and include the stream's end, at which one thread
-writes every open flow. Longer runs, with a trace of the rounds, are the next step.
+No thread was then above 80% of its time, so the limit seemed to be a wait.
+
+### A trace of the rounds
+
+The tap then counted its rounds between the steps every 10 ms. A queue forms before the slowest step. These are single runs of 12 GB of the mix or 8 GB of real traffic, on 32 Zen 3 cores, without each run's first second.
+The "fast reader" is an experiment that skipped the checksum and reused buffers.
+
+| Run, 16 lanes | Gb/s | Rounds before the split | Before a lane's start | Before all lanes accept | Before the merge | Busiest threads, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| Mix, 8 ingress nodes | 12.9 | 0 | 0-9 | 10-13 | 3-10 | **Tap 86**, ingress 54 |
+| The same, fast reader | 17.8 | 1-2 | **28-70** | 13-23 | 20-71 | **Ingress 75**, reassembly 63, tap 51 |
+| Mix, 16 ingress nodes, fast reader | 21.2 | 1 | 1-3 | 17-20 | 7-14 | Ingress 60, **tap 58** |
+| Real, 16 ingress and 3 decode nodes, fast reader | 12-20 until accepted | 1-5 | 2-3 | 9-15 | **96-119** | |
+
+So no window, credit or round trip was the limit: the window of 128 rounds filled only behind a slow node, the merge used under 0.7 s of CPU time, and no lane got a busy reply. The wrong guess was that a thread at 75% has spare time.
+The tap's first thread sleeps while others read its chunk, and a lane's load varies by round, so each step saturates at 60 to 85%. There were three such steps in a row, which is why relieving only one gained nothing:
+
+1. **The tap's first thread.** The reading threads now compute the CRC of their pieces, and released rounds return their buffers, so it neither checksums nor clears a chunk.
+2. **An ingress node with two lanes,** and the copies of others. The measurement now has one node for each lane.
+3. **Decode,** for real traffic. It now has six nodes.
+
+A short file of real traffic also pays for its end: none of its flows times out, so the last round has all `flow` events, and single threads of `classification` and the sink take 1.3 s or more for them.
+
+With all three, at `8b167e93`, in three runs from the tap's start to the last line:
+
+| 16 lanes | Gb/s | Before | Core-s/GB | Target |
+| --- | --- | --- | --- | --- |
+| Mix, 12 GB | 16.1, 18.3, 19.0 | 15.8 (13.0-18.4) | 8.0 | 25: **missed by 27%** |
+| Real, 8 GB | 8.5, 11.7, 11.4 | 8.7 (6.5-9.8), of 6 GB | 11.3 | 10: met in two runs |
+
+The first run is that of a cold machine. The changes were not timed apart, and the experiment's 18.6 and 21.2 Gb/s were on another machine of that kind.
+**What stands in the way of 25 Gb/s:** 8.0 core-s/GB are 25 of the 32 cores, and the tap's first thread still takes 0.28 of the 0.32 core-s/GB that this rate allows, beside its waits for the reads.
+The next steps are reading a chunk ahead, which can now pay, and less CPU time in ingress, which has 3.0.
+
+### A distant tap
+
+5.4 Gb/s over 40 ms are 27 MB in flight. An ingress shard with 256 MiB has an input reserve of 61 MB, of which fairness gives one tenant's link 13 MB: 49% of the local rate. Exempting distant links from the rule that a link
+holds no more than it leaves would give 20 MB, still under 80%, and would weaken what protects the other taps. So ingress's default is 512 MiB, and the rules and P5 are unchanged. It costs 256 MiB of resident memory per ingress node.
+
+**The target of 80% is still missed.** An earlier single run with 512 MiB carried 4.95 of 5.36 Gb/s. At `8b167e93`, three runs of 8 s carried 3.71, 3.70 and 3.74, against 5.18, 4.26 and 6.00 (all that was offered) without the delay: 72%, 87% and 62%.
+So constant a rate is a window of about 18.6 MB. Which window, and why it is smaller than in the earlier run, was not found. Bisecting that, and the exemption above, are the next steps.
+
+### Interfaces
 
 For an interface, one thread captured and wrote the spool at 1.3 core-s/GB. Two now take 0.77 and 0.69 on the same machine.
 

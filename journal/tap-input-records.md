@@ -35,7 +35,7 @@ Putting every input into the table was rejected for the first reason: the old co
 
 ## Simplifying the rest
 
-With the records, `src/tap` had 9,491 lines, against 9,165 in 0.3.0. It has 9,144 after these changes, which keep every feature and every test's expectation:
+With the records, `src/tap` had 9,491 lines, against 9,165 in 0.3.0. It has 9,150 after these changes, which keep every feature and every test's expectation:
 
 | Before | After |
 | --- | --- |
@@ -48,6 +48,9 @@ With the records, `src/tap` had 9,491 lines, against 9,165 in 0.3.0. It has 9,14
 | The merger's own table of files | A file has its packet times |
 
 Deleting the local hints would have saved another 230 lines, and was rejected for the second case of the table above.
+
+`analyze` takes 1.05 (0.99-1.32) core-s/GB of the generated mix, against 1.22 (1.15-1.34) in 0.3.0. For real traffic it takes 1.87 (1.76-2.08) against 1.80 (1.65-2.13), with 0.8% more instructions, and now writes `dhcp` and `ftp` events.
+These are six alternating runs each on an idle machine.
 
 ## The review's eleven issues that ordinary use reached
 
