@@ -250,7 +250,8 @@ void History::require_result(const StreamInfo& stream, uint64_t sequence) {
 
 PartitionId History::get_partition(size_t stream) const {
   const StreamPlan& plan = schedule_.streams[stream];
-  return maps_.get_map().ingress_partitions.empty() ? 0 : maps_.get_map().get_partition(plan.tenant, plan.name);
+  return maps_.get_map().ingress_partitions.empty() ? PartitionId{}
+                                                    : maps_.get_map().get_partition(plan.tenant, plan.name);
 }
 
 std::optional<uint64_t> History::find_missing_result(size_t stream) const {

@@ -1,15 +1,64 @@
 #pragma once
 
 #include <compare>
+#include <concepts>
 #include <cstdint>
 #include <string>
 #include <vector>
 
+#include <fmt/format.h>
+
 namespace eagerpipe {
 
+/// A 16-bit index that converts to and from integers, but not to an index with another `Tag`. It is stored and sent as
+/// its number.
+template <class Tag>
+class Identifier {
+ public:
+  constexpr Identifier() = default;
+  template <std::integral Number>
+  constexpr Identifier(Number number) : number_(static_cast<uint16_t>(number)) {}
+  template <class OtherTag>
+  Identifier(Identifier<OtherTag>) = delete;
+
+  constexpr operator uint16_t() const { return number_; }
+  constexpr Identifier& operator++() {
+    ++number_;
+    return *this;
+  }
+
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, Identifier id) {
+    return Hash::combine(std::move(hash), id.number_);
+  }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(number_);
+  }
+
+  template <class Json>
+  friend void to_json(Json& json, Identifier id) {
+    json = id.number_;
+  }
+
+  template <class Json>
+  friend void from_json(const Json& json, Identifier& id) {
+    json.get_to(id.number_);
+  }
+
+ private:
+  uint16_t number_ = 0;
+};
+
+/// Both operands would otherwise convert to numbers.
+template <class Tag, class OtherTag>
+  requires(!std::same_as<Tag, OtherTag>)
+bool operator==(Identifier<Tag>, Identifier<OtherTag>) = delete;
+
 /// Index into ClusterMap::nodes. A node keeps it for life, and it is never reused.
-using NodeId = uint16_t;
-using PartitionId = uint16_t;
+using NodeId = Identifier<struct NodeTag>;
+using PartitionId = Identifier<struct PartitionTag>;
 
 inline constexpr NodeId kNoNode = 0xffff;
 
@@ -54,3 +103,6 @@ inline std::string format_address(const Address& address) {
 using Endpoint = std::vector<Address>;
 
 }  // namespace eagerpipe
+
+template <class Tag>
+struct fmt::formatter<eagerpipe::Identifier<Tag>> : fmt::formatter<unsigned> {};

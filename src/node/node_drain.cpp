@@ -21,7 +21,7 @@ NodeId find_node(const ClusterMap& map, const NodeInfo& own) {
   const auto node = std::ranges::find_if(map.nodes, [&](const NodeInfo& other) {
     return other.name == own.name && other.admin_url == own.admin_url && other.state != NodeState::kRemoved;
   });
-  return node == map.nodes.end() ? kNoNode : node - map.nodes.begin();
+  return node == map.nodes.end() ? kNoNode : NodeId(node - map.nodes.begin());
 }
 
 /// A node that has failed may return, unlike one that was stopped after a drain.

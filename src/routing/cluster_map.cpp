@@ -73,7 +73,7 @@ bool ClusterMap::has_holders() const {
 
 NodeId ClusterMap::find_incarnation(uint64_t incarnation) const {
   const auto node = std::ranges::find(nodes, incarnation, &NodeInfo::incarnation);
-  return node == nodes.end() ? kNoNode : node - nodes.begin();
+  return node == nodes.end() ? kNoNode : NodeId(node - nodes.begin());
 }
 
 bool ClusterMap::has_replacements(NodeId node) const {

@@ -21,10 +21,10 @@ void MapPublisher::Follower::follow_partitions(std::vector<PartitionId> ingress_
 
 bool MapPublisher::Follower::is_affected(const ClusterMap& map, const MapChanges& changes) const {
   const auto has_node_changed = [&](const Holder& holder) {
-    return std::ranges::binary_search(changes.nodes, holder.shard.node);
+    return std::ranges::binary_search(changes.nodes, uint32_t{holder.shard.node});
   };
   return partitions_.empty() || std::ranges::any_of(partitions_, [&](PartitionId partition) {
-           return std::ranges::binary_search(changes.ingress_partitions, partition) ||
+           return std::ranges::binary_search(changes.ingress_partitions, uint32_t{partition}) ||
                   (!changes.nodes.empty() && partition < map.ingress_partitions.size() &&
                    std::ranges::any_of(map.ingress_partitions[partition].list_holders(), has_node_changed));
          });

@@ -258,7 +258,7 @@ TEST_F(HolderHealthTest, BlamesNoNodeWhenEachIsAnOutlierInTurn) {
 TEST_F(HolderHealthTest, BlamesNoNodeOrPairForADelayOfTheWholeRole) {
   start_role(6);
   for (NodeId node = 0; node < 6; ++node) {
-    set_link_delay(node, 2s + node * 200ms);
+    set_link_delay(node, 2s + int{node} * 200ms);
   }
   const RoleView view = run_for(10s);
   EXPECT_TRUE(view.is_overloaded);

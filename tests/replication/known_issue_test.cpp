@@ -8,9 +8,11 @@
 namespace eagerpipe {
 namespace {
 
+/// The primary of `partition` is the node with the same number.
 void write_entries(LogCluster& cluster, PartitionId partition, size_t count) {
+  const NodeId primary = int{partition};
   for (size_t i = 0; i < count; ++i) {
-    ASSERT_TRUE(cluster.get_client(partition).write_entry(partition, {.payload_bytes = 100'000}));
+    ASSERT_TRUE(cluster.get_client(primary).write_entry(partition, {.payload_bytes = 100'000}));
     ASSERT_TRUE(cluster.wait_until_committed());
   }
 }

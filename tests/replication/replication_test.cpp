@@ -262,7 +262,7 @@ TEST_F(ReplicationTest, PrimariesThatCountOnTheSameSpaceDoNotDeadlock) {
   ASSERT_TRUE(cluster_.get_client(2).write_entry(2, {.payload_bytes = 4'000'000}));
   simulation_.run_for(3s);
   ASSERT_EQ(model_.committed_count, 1U);
-  const NodeId first_node = model_.partitions[0].committed_index == 1 ? 0 : 2;
+  const int first_node = model_.partitions[0].committed_index == 1 ? 0 : 2;
   EXPECT_THAT(list_stalled_followers(2 - first_node), ElementsAre(1));
   write_and_commit(first_node, first_node, {.releases = kEarlierEntries});
   EXPECT_EQ(model_.committed_bytes, 8'000'000U);
