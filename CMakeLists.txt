@@ -28,7 +28,7 @@ foreach(component ${components})
   add_subdirectory(${directory})
 endforeach()
 # The shared client library contains these. Without interposition, their code is the same as in an executable.
-foreach(name access base capture client config lanes reassembly routing runtime tap transport)
+foreach(name access base capture client config lanes packet_parsing reassembly routing runtime tap transport)
   set_target_properties(eagerpipe_${name} PROPERTIES POSITION_INDEPENDENT_CODE ON)
   target_compile_options(eagerpipe_${name} PRIVATE -fno-semantic-interposition)
 endforeach()

@@ -7,7 +7,7 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
-#include "stages/reassembly/capture_framer.h"
+#include "stages/packet_parsing/capture_framer.h"
 
 namespace eagerpipe::bench {
 namespace {

@@ -11,7 +11,7 @@
 
 #include "base/files.h"
 #include "base/time.h"
-#include "stages/reassembly/capture_reader.h"
+#include "stages/packet_parsing/capture_reader.h"
 
 namespace eagerpipe {
 namespace {

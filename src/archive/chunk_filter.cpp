@@ -7,7 +7,7 @@
 #include "archive/flow_filter.h"
 #include "archive/time_sampler.h"
 #include "base/error.h"
-#include "stages/reassembly/capture_reader.h"
+#include "stages/packet_parsing/capture_reader.h"
 
 namespace eagerpipe {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "archive/flow_filter.h"
 #include "archive/lane_packets.h"
-#include "stages/reassembly/capture_reader.h"
+#include "stages/packet_parsing/capture_reader.h"
 #include "storage/entry_header.h"
 
 namespace eagerpipe {

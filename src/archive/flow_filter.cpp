@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "base/hash.h"
-#include "stages/reassembly/frame_check_sequence.h"
+#include "stages/packet_parsing/frame_check_sequence.h"
 
 namespace eagerpipe {
 namespace {

@@ -5,8 +5,8 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
-#include "stages/reassembly/capture_parser.h"
-#include "stages/reassembly/flow_key.h"
+#include "stages/packet_parsing/capture_parser.h"
+#include "stages/packet_parsing/flow_key.h"
 
 namespace eagerpipe {
 

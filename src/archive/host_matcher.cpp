@@ -5,9 +5,9 @@
 
 #include "archive/flow_filter.h"
 #include "base/error.h"
+#include "stages/packet_parsing/frame_check_sequence.h"
+#include "stages/packet_parsing/packet_layers.h"
 #include "stages/reassembly/fragment_table.h"
-#include "stages/reassembly/frame_check_sequence.h"
-#include "stages/reassembly/packet_layers.h"
 
 namespace eagerpipe {
 namespace {

@@ -7,8 +7,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "stages/classification/address_set.h"
-#include "stages/reassembly/capture_parser.h"
-#include "stages/reassembly/packet_decoder.h"
+#include "stages/packet_parsing/capture_parser.h"
+#include "stages/packet_parsing/packet_decoder.h"
 
 namespace eagerpipe {
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "stages/reassembly/lane_records.h"
+#include "stages/packet_parsing/lane_records.h"
 
 namespace eagerpipe {
 

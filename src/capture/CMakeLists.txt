@@ -1,1 +1,1 @@
-eagerpipe_add_library(capture eagerpipe_base eagerpipe_reassembly fmt::fmt PkgConfig::isal PkgConfig::pcap PkgConfig::zstd ZLIB::ZLIB)
+eagerpipe_add_library(capture eagerpipe_base eagerpipe_packet_parsing fmt::fmt PkgConfig::isal PkgConfig::pcap PkgConfig::zstd ZLIB::ZLIB)

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "eagerpipe/bytes.h"
-#include "stages/reassembly/capture_reader.h"
+#include "stages/packet_parsing/capture_reader.h"
 
 namespace eagerpipe {
 

@@ -8,7 +8,7 @@
 #include <zstd.h>
 
 #include "base/error.h"
-#include "stages/reassembly/byte_order.h"
+#include "stages/packet_parsing/byte_order.h"
 
 namespace eagerpipe {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "stages/reassembly/capture_reader.h"
+#include "stages/packet_parsing/capture_reader.h"
 
 namespace eagerpipe {
 

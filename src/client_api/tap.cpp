@@ -3,9 +3,9 @@
 
 #include <fmt/format.h>
 
+#include "base/stream_checksum.h"
 #include "capture/capture_scanner.h"
 #include "client/stall_monitor.h"
-#include "client/stream_checksum.h"
 #include "client/tap_stream.h"
 #include "client_api/background_loop.h"
 #include "client_api/clamp_duration.h"

@@ -34,7 +34,7 @@ constexpr Duration kSevereDelay = 300ms;
 constexpr Duration kDelayAveragingTime = 3s;
 
 /// At least two, and half, of `node_count` nodes stay in service.
-ptrdiff_t count_expendable_nodes(ptrdiff_t node_count) {
+ptrdiff_t count_removable_nodes(ptrdiff_t node_count) {
   return std::max<ptrdiff_t>(std::min(node_count - 2, node_count / 2), 0);
 }
 
@@ -125,7 +125,7 @@ void HolderHealth::follow_membership(const RoleView& view, NodeId node) {
 bool HolderHealth::review_faults(RoleView& view, const HolderDelays& delays) {
   std::vector<NodeId> nodes = view.list_nodes();
   std::erase_if(nodes, [&](NodeId node) { return !view.nodes[node].is_running(); });
-  ptrdiff_t free_count = count_expendable_nodes(std::ssize(nodes)) -
+  ptrdiff_t free_count = count_removable_nodes(std::ssize(nodes)) -
                          std::ranges::count_if(nodes, [&](NodeId node) { return view.observations[node].is_impaired; });
   for (const NodeId node : nodes) {
     Record& record = records_[node];
@@ -256,7 +256,7 @@ void HolderHealth::choose_avoided_nodes(RoleView& view) {
   });
   const bool lacks_capacity = view.lacks_capacity();
   const bool are_most_limiting = view.compute_limiting_fraction(Overload::kIngress) >= 0.5;
-  ptrdiff_t free_count = count_expendable_nodes(std::ssize(nodes));
+  ptrdiff_t free_count = count_removable_nodes(std::ssize(nodes));
   for (const NodeId node : nodes) {
     Record& record = records_[node];
     // A first failure or slowness may have been brief, and the other nodes cannot wait out its exclusion.

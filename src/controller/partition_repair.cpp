@@ -569,7 +569,7 @@ class Repair {
 /// Returns every partition once, in the order in which they are dealt over `shard_count` shards. Neighboring shards get
 /// neighboring partitions, in ingress and in the sink alike. Routes also stay among neighbors (NodeSelector), so the
 /// number of a shard's links does not grow with the cluster.
-std::vector<PartitionId> list_in_dealing_order(size_t partition_count, size_t shard_count) {
+std::vector<PartitionId> list_in_assignment_order(size_t partition_count, size_t shard_count) {
   // A shard's partitions come from this many ranges, so several ingress shards replay a failed sink shard's streams.
   constexpr size_t kRangeCount = 4;
   const size_t share = partition_count / shard_count;
@@ -596,7 +596,7 @@ bool assign_partitions(const RoleView& view, std::vector<PartitionInfo>& partiti
   if (std::ranges::all_of(shards, [&](ShardId shard) { return view.is_same_host(shard.node, shards[0].node); })) {
     return false;
   }
-  const std::vector<PartitionId> ids = list_in_dealing_order(partitions.size(), shards.size());
+  const std::vector<PartitionId> ids = list_in_assignment_order(partitions.size(), shards.size());
   for (size_t turn = 0; turn < ids.size(); ++turn) {
     partitions[ids[turn]] = {.epoch = get_next_epoch(0),
                              .state = PartitionState::kActive,

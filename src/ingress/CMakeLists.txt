@@ -1,2 +1,2 @@
 eagerpipe_add_library(ingress
-  eagerpipe_archive eagerpipe_client eagerpipe_lanes eagerpipe_routing nlohmann_json::nlohmann_json)
+  eagerpipe_archive eagerpipe_lanes eagerpipe_routing nlohmann_json::nlohmann_json)

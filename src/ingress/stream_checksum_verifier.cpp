@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "client/stream_checksum.h"
+#include "base/stream_checksum.h"
 
 namespace eagerpipe {
 

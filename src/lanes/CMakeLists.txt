@@ -1,1 +1,1 @@
-eagerpipe_add_library(lanes eagerpipe_capture eagerpipe_client absl::flat_hash_map)
+eagerpipe_add_library(lanes eagerpipe_capture eagerpipe_client eagerpipe_reassembly absl::flat_hash_map)

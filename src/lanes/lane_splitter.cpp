@@ -5,7 +5,7 @@
 #include "base/hash.h"
 #include "base/prefetch.h"
 #include "capture/input_prefetch.h"
-#include "stages/reassembly/frame_check_sequence.h"
+#include "stages/packet_parsing/frame_check_sequence.h"
 #include "stages/reassembly/time_jump_buffer.h"
 
 namespace eagerpipe {

@@ -6,9 +6,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "capture/chunk_buffers.h"
-#include "stages/reassembly/capture_reader.h"
-#include "stages/reassembly/lane_records.h"
-#include "stages/reassembly/packet_decoder.h"
+#include "stages/packet_parsing/capture_reader.h"
+#include "stages/packet_parsing/lane_records.h"
+#include "stages/packet_parsing/packet_decoder.h"
 
 namespace eagerpipe {
 

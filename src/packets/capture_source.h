@@ -3,7 +3,7 @@
 #include "packets/chunk_fetcher.h"
 #include "packets/packet_filter.h"
 #include "packets/packet_source.h"
-#include "stages/reassembly/capture_reader.h"
+#include "stages/packet_parsing/capture_reader.h"
 
 namespace eagerpipe {
 

@@ -4,8 +4,8 @@
 
 #include "archive/flow_filter.h"
 #include "base/object_bytes.h"
-#include "stages/reassembly/frame_check_sequence.h"
-#include "stages/reassembly/lane_records.h"
+#include "stages/packet_parsing/frame_check_sequence.h"
+#include "stages/packet_parsing/lane_records.h"
 
 namespace eagerpipe {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "stages/reassembly/capture_reader.h"
+#include "stages/packet_parsing/capture_reader.h"
 
 namespace eagerpipe {
 namespace {

@@ -5,7 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "packets/query_report.h"
-#include "stages/reassembly/capture_parser.h"
+#include "stages/packet_parsing/capture_parser.h"
 
 namespace eagerpipe {
 

@@ -5,7 +5,7 @@
 
 #include "archive/chunk_label.h"
 #include "stages/events/digest.h"
-#include "stages/reassembly/capture_parser.h"
+#include "stages/packet_parsing/capture_parser.h"
 
 namespace eagerpipe {
 

@@ -1,6 +1,6 @@
 #include "tap/chunk_source.h"
 
-#include "client/stream_checksum.h"
+#include "base/stream_checksum.h"
 
 namespace eagerpipe {
 

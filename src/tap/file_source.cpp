@@ -7,8 +7,8 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include "base/stream_checksum.h"
 #include "capture/parallel_read.h"
-#include "client/stream_checksum.h"
 
 namespace eagerpipe {
 namespace {

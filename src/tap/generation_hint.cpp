@@ -6,7 +6,7 @@
 #include <xxhash.h>
 
 #include "base/file_descriptor.h"
-#include "client/stream_checksum.h"
+#include "base/stream_checksum.h"
 #include "migration/tap/earlier_hints.h"
 
 namespace eagerpipe {

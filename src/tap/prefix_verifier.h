@@ -5,8 +5,8 @@
 #include <set>
 #include <vector>
 
+#include "base/stream_checksum.h"
 #include "capture/capture_scanner.h"
-#include "client/stream_checksum.h"
 #include "protocol/tap_messages.h"
 #include "tap/generation_hint.h"
 

@@ -5,7 +5,7 @@
 
 #include <fmt/core.h>
 
-#include "client/stream_checksum.h"
+#include "base/stream_checksum.h"
 #include "tap/fingerprint.h"
 #include "tap/reporter.h"
 

@@ -9,8 +9,8 @@
 
 namespace eagerpipe::transport {
 
-FrameSender::FrameSender(ShardContext& context, const std::span<Path>& paths, bool has_checksums, ControlQueue& control,
-                         OutboundChannels& channels)
+FrameSender::FrameSender(TransportContext& context, const std::span<Path>& paths, bool has_checksums,
+                         ControlQueue& control, OutboundChannels& channels)
     : context_(context),
       paths_(paths),
       has_checksums_(has_checksums),

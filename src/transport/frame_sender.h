@@ -37,7 +37,7 @@ class ResendBackoff {
 /// Sends a link's frames within its credit, keeps them until they are acknowledged, and resends those of a lost path.
 class FrameSender {
  public:
-  FrameSender(ShardContext& context, const std::span<Path>& paths, bool has_checksums, ControlQueue& control,
+  FrameSender(TransportContext& context, const std::span<Path>& paths, bool has_checksums, ControlQueue& control,
               OutboundChannels& channels);
   ~FrameSender() { clear(); }
 
@@ -117,7 +117,7 @@ class FrameSender {
   void acknowledge_prefix(Window& window, uint64_t count, Deliveries& deliveries);
   void record_deliveries(const Deliveries& deliveries, TimePoint answer_time);
 
-  ShardContext& context_;
+  TransportContext& context_;
   const std::span<Path>& paths_;
   bool has_checksums_;
   ControlQueue& control_;

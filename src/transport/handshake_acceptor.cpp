@@ -72,7 +72,7 @@ class HandshakeAcceptor::Entry final : public ConnectionHandler {
   Duration age_{};
 };
 
-HandshakeAcceptor::HandshakeAcceptor(ShardContext& context, HelloHandler handler)
+HandshakeAcceptor::HandshakeAcceptor(TransportContext& context, HelloHandler handler)
     : context_(context), handler_(std::move(handler)) {}
 
 HandshakeAcceptor::~HandshakeAcceptor() = default;

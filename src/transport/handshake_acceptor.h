@@ -4,7 +4,7 @@
 #include <list>
 #include <memory>
 
-#include "transport/shard_context.h"
+#include "transport/transport_context.h"
 
 namespace eagerpipe::transport {
 
@@ -15,7 +15,7 @@ class HandshakeAcceptor {
   using HelloHandler =
       std::function<std::optional<Welcome>(std::unique_ptr<Connection>& connection, size_t port_index, const Hello&)>;
 
-  HandshakeAcceptor(ShardContext& context, HelloHandler handler);
+  HandshakeAcceptor(TransportContext& context, HelloHandler handler);
   ~HandshakeAcceptor();
 
   void add_socket(std::unique_ptr<Socket> socket, size_t port_index);
@@ -27,7 +27,7 @@ class HandshakeAcceptor {
  private:
   class Entry;
 
-  ShardContext& context_;
+  TransportContext& context_;
   HelloHandler handler_;
   /// Oldest first.
   std::list<Entry> entries_;

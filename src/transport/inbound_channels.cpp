@@ -220,7 +220,7 @@ class InboundChannels::Channel final : public ChannelReceiver, private DeferredR
   bool is_reply_charged_ = false;
 };
 
-InboundChannels::InboundChannels(ShardContext& context, InputReserve& reserve, const InputCredit& credit,
+InboundChannels::InboundChannels(TransportContext& context, InputReserve& reserve, const InputCredit& credit,
                                  TenantAccount* account, ControlQueue& control, Task& flush_task, Task& notify_task,
                                  const std::string& peer_name)
     : context_(context),

@@ -5,7 +5,7 @@
 
 #include "transport/channel_table.h"
 #include "transport/control_queue.h"
-#include "transport/shard_context.h"
+#include "transport/transport_context.h"
 
 namespace eagerpipe::transport {
 
@@ -15,7 +15,7 @@ namespace eagerpipe::transport {
 /// memory, so they can shrink and are not enforced. Link credit bounds the memory.
 class InboundChannels {
  public:
-  InboundChannels(ShardContext& context, InputReserve& reserve, const InputCredit& credit, TenantAccount* account,
+  InboundChannels(TransportContext& context, InputReserve& reserve, const InputCredit& credit, TenantAccount* account,
                   ControlQueue& control, Task& flush_task, Task& notify_task, const std::string& peer_name);
   ~InboundChannels();
 
@@ -43,7 +43,7 @@ class InboundChannels {
   /// Loads the state of the first `count` readable channels' handlers.
   void prefetch_handlers(size_t count) const;
 
-  ShardContext& context_;
+  TransportContext& context_;
   InputReserve& reserve_;
   const InputCredit& credit_;
   ResourceCharge pending_channels_;

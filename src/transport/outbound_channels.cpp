@@ -33,7 +33,7 @@ size_t compute_room(size_t limit_bytes, size_t used_bytes) {
 /// Collects records in the shard's scratch buffer, with references to the large items between them.
 class OutboundChannels::FrameBuilder {
  public:
-  FrameBuilder(ShardContext& context, size_t max_body_bytes, size_t max_charge)
+  FrameBuilder(TransportContext& context, size_t max_body_bytes, size_t max_charge)
       : context_(context), max_body_bytes_(max_body_bytes), max_charge_(max_charge) {
     context_.frame_scratch.clear();
     frame.queue_time = context.loop.get_time();
@@ -84,7 +84,7 @@ class OutboundChannels::FrameBuilder {
   OutgoingFrame frame;
 
  private:
-  ShardContext& context_;
+  TransportContext& context_;
   size_t max_body_bytes_;
   size_t max_charge_;
   /// Each large item, and the scratch bytes before it.
@@ -376,7 +376,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
   bool is_notification_due_ = false;
 };
 
-OutboundChannels::OutboundChannels(ShardContext& context, TenantAccount* account, ControlQueue& control,
+OutboundChannels::OutboundChannels(TransportContext& context, TenantAccount* account, ControlQueue& control,
                                    Task& flush_task, Task& immediate_flush_task, Task& notify_task)
     : context_(context),
       tenant_charge_(account, Resource::kOutputBytes),

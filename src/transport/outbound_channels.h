@@ -11,7 +11,7 @@
 #include "transport/drain_meter.h"
 #include "transport/outgoing_frame.h"
 #include "transport/record_batch.h"
-#include "transport/shard_context.h"
+#include "transport/transport_context.h"
 
 namespace eagerpipe::transport {
 
@@ -21,7 +21,7 @@ class OutboundChannels {
  public:
   using KeyFilter = absl::FunctionRef<bool(uint64_t key)>;
 
-  OutboundChannels(ShardContext& context, TenantAccount* account, ControlQueue& control, Task& flush_task,
+  OutboundChannels(TransportContext& context, TenantAccount* account, ControlQueue& control, Task& flush_task,
                    Task& immediate_flush_task, Task& notify_task);
   ~OutboundChannels();
 
@@ -102,7 +102,7 @@ class OutboundChannels {
   void update_tenant_charge() { tenant_charge_.set_amount(get_held_bytes()); }
   void review_immediate_flush();
 
-  ShardContext& context_;
+  TransportContext& context_;
   ResourceCharge tenant_charge_;
   /// The sum of the channels' reserved bytes.
   PoolReservation reservation_;

@@ -13,7 +13,7 @@ constexpr size_t kHeavyBurstBytes = 2U << 20;
 /// How long extra paths stay open after they were last needed.
 constexpr Duration kHoldDuration = 30s;
 /// While no path is healthy, another is opened at this interval.
-constexpr Duration kRescueInterval = 120ms;
+constexpr Duration kReconnectInterval = 120ms;
 /// Cross pairs stay if the last period of their trial carries this factor of the period before it.
 constexpr double kMinTrialGain = 1.05;
 constexpr int kTrialPeriodCount = 2;
@@ -103,13 +103,13 @@ Path* PathOpener::find_path_to_open(TimePoint now, bool is_link_established, Dur
   const auto may_work = [&](const Path& path) {
     return path.is_healthy() || (path.state != Path::State::kClosed && path.wait_duration < min_wait_duration);
   };
-  if (std::ranges::any_of(paths_, may_work) || (now < next_rescue_time_ && !is_all_closed)) {
+  if (std::ranges::any_of(paths_, may_work) || (now < next_reconnect_time_ && !is_all_closed)) {
     return nullptr;
   }
   // If every direct path has refused, nothing listens.
   for (size_t i = 0; i < (is_all_closed ? direct_count_ : paths_.size()); ++i) {
     if (Path& path = paths_[i < direct_count_ ? (first_index_ + i) % direct_count_ : i]; can_open(path)) {
-      next_rescue_time_ = now + kRescueInterval;
+      next_reconnect_time_ = now + kReconnectInterval;
       return &path;
     }
   }
@@ -117,7 +117,7 @@ Path* PathOpener::find_path_to_open(TimePoint now, bool is_link_established, Dur
 }
 
 Path* PathOpener::find_path_to_close(TimePoint now) {
-  if (now < next_rescue_time_ + kHoldDuration || std::ranges::count_if(paths_, &Path::is_healthy) < 2) {
+  if (now < next_reconnect_time_ + kHoldDuration || std::ranges::count_if(paths_, &Path::is_healthy) < 2) {
     return nullptr;
   }
   for (size_t i = paths_.size(); i-- > get_needed_count(now);) {

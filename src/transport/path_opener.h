@@ -55,7 +55,7 @@ class PathOpener {
   /// Sent in the period before the trial.
   size_t direct_bytes_ = 0;
   TimePoint next_trial_time_;
-  TimePoint next_rescue_time_;
+  TimePoint next_reconnect_time_;
 };
 
 }  // namespace eagerpipe::transport

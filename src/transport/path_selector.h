@@ -4,14 +4,14 @@
 #include <span>
 
 #include "transport/path.h"
-#include "transport/shard_context.h"
+#include "transport/transport_context.h"
 
 namespace eagerpipe::transport {
 
 /// Chooses the path of each frame of one link by `transport.port_policy`. See journal/multi-port-hashing.md.
 class PathSelector {
  public:
-  PathSelector(const ShardContext& context, const std::span<Path>& paths) : context_(context), paths_(paths) {}
+  PathSelector(const TransportContext& context, const std::span<Path>& paths) : context_(context), paths_(paths) {}
 
   void set_remote_loads(const PortLoads& loads) { remote_loads_ = loads; }
   /// The path for a frame of stream `key` when `backlog_bytes` are queued, or null if the frame should wait.
@@ -35,7 +35,7 @@ class PathSelector {
   Path* find_earliest(size_t bytes) const;
   double predict_finish_seconds(const Path& path, size_t bytes) const;
 
-  const ShardContext& context_;
+  const TransportContext& context_;
   const std::span<Path>& paths_;
   PortLoads remote_loads_{};
   uint64_t frame_count_ = 0;

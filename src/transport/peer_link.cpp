@@ -15,7 +15,7 @@ constexpr Duration kBatchGranularity = 1ms;
 /// A frame whose items have at least this mean size is part of a large chunk.
 constexpr size_t kBulkItemBytes = 64U << 10;
 
-Hello create_hello(ShardContext& context, Service service, ShardIdentity shard) {
+Hello create_hello(TransportContext& context, Service service, ShardIdentity shard) {
   return {.link_id = context.loop.generate_random(),
           .service = service,
           .credential = context.credential,
@@ -77,7 +77,8 @@ class PeerLink::Handle final : public Link {
   PeerLink& link_;
 };
 
-PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths, std::shared_ptr<TenantAccount> account)
+PeerLink::PeerLink(TransportContext& context, Hello hello, std::vector<Path> paths,
+                   std::shared_ptr<TenantAccount> account)
     : context_(context),
       hello_(std::move(hello)),
       input_reserve_(context.get_input_reserve(hello_.service)),
@@ -99,7 +100,7 @@ PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths, 
   context_.request_tick();
 }
 
-PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service service, LinkHandler& handler,
+PeerLink::PeerLink(TransportContext& context, const Endpoint& endpoint, Service service, LinkHandler& handler,
                    ShardIdentity expected_shard)
     : PeerLink(context, create_hello(context, service, expected_shard),
                create_paths(context.port_statuses.size(), std::min(endpoint.size(), kMaxPortCount),
@@ -123,7 +124,8 @@ PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service serv
   open_paths();
 }
 
-PeerLink::PeerLink(ShardContext& context, const Hello& hello, PeerIdentity peer, std::shared_ptr<TenantAccount> account)
+PeerLink::PeerLink(TransportContext& context, const Hello& hello, PeerIdentity peer,
+                   std::shared_ptr<TenantAccount> account)
     : PeerLink(context, hello, std::vector<Path>(hello.path_count), std::move(account)) {
   peer_ = std::move(peer);
   if (is_client_service(hello.service)) {

@@ -18,10 +18,10 @@ namespace eagerpipe::transport {
 class PeerLink final : private ConnectionHandler {
  public:
   /// The connecting side.
-  PeerLink(ShardContext& context, const Endpoint& endpoint, Service service, LinkHandler& handler,
+  PeerLink(TransportContext& context, const Endpoint& endpoint, Service service, LinkHandler& handler,
            ShardIdentity expected_shard);
   /// The accepting side. `account` is null if the peer is a node.
-  PeerLink(ShardContext& context, const Hello& hello, PeerIdentity peer, std::shared_ptr<TenantAccount> account);
+  PeerLink(TransportContext& context, const Hello& hello, PeerIdentity peer, std::shared_ptr<TenantAccount> account);
   ~PeerLink() override;
 
   /// Returns the user's reference, whose destruction closes the link. It is called once.
@@ -36,7 +36,7 @@ class PeerLink final : private ConnectionHandler {
 
   /// Sends what is delayed and checks timeouts. Returns whether it needs the next tick soon.
   bool tick(Duration elapsed);
-  /// Moves the link to a lower `index` of ShardContext::dormancy_end_times, to which its constructor has appended.
+  /// Moves the link to a lower `index` of TransportContext::dormancy_end_times, to which its constructor has appended.
   void set_index(size_t index) {
     context_.dormancy_end_times[index] = context_.dormancy_end_times[std::exchange(index_, index)];
   }
@@ -57,7 +57,7 @@ class PeerLink final : private ConnectionHandler {
   /// In kClosing only control frames are sent, until the peer has read the reason and closed the connections.
   enum class State : uint8_t { kConnecting, kOpen, kClosing, kClosed };
 
-  PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths,
+  PeerLink(TransportContext& context, Hello hello, std::vector<Path> paths,
            std::shared_ptr<TenantAccount> account = nullptr);
 
   void on_handshake(Connection& connection, uint16_t version, ByteView body) override;
@@ -138,7 +138,7 @@ class PeerLink final : private ConnectionHandler {
     }
   }
 
-  ShardContext& context_;
+  TransportContext& context_;
   size_t index_ = context_.dormancy_end_times.size();
   bool is_dormant_ = false;
   /// On the connecting side, the template of each connection's Hello.

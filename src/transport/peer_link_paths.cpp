@@ -21,7 +21,7 @@ constexpr Duration kPromptAnswerDelay = 20ms;
 constexpr Duration kMaxStallDuration = 400ms;
 /// The most that a client's network adds to the time in which a failed port is noticed, and another is tried.
 constexpr Duration kMaxStallExtension = 2s;
-constexpr Duration kMaxRescueDelay = 4s;
+constexpr Duration kMaxReconnectDelay = 4s;
 /// TCP's initial retransmission timeout. A longer wait on a client's network suggests lost packets.
 constexpr Duration kCongestionDelay = 1s;
 constexpr Duration kRetryDelay = 1s;
@@ -77,7 +77,7 @@ void PeerLink::open_paths() {
   // If a client's own network is congested, a connection to another port only adds to that.
   // A spare path reaches no other port, so only replace_silent_connection opens it.
   Duration min_wait_duration =
-      has_spare_path() ? Duration::max() : std::min(4 * timeouts_.get_network_delay(), kMaxRescueDelay);
+      has_spare_path() ? Duration::max() : std::min(4 * timeouts_.get_network_delay(), kMaxReconnectDelay);
   // If the port works and the process is slow, the further handshakes of thousands of clients would overload that.
   // A middlebox may answer for a failed port, so the client only waits longer.
   if (timeouts_.is_adaptive() && !has_healthy_path() && has_peer_host_state(PeerHostState::kResponsive)) {

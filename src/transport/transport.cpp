@@ -58,7 +58,7 @@ class Transport::Implementation {
     }
   }
 
-  transport::ShardContext context;
+  transport::TransportContext context;
   transport::HandshakeAcceptor handshakes;
   std::vector<std::unique_ptr<PeerLink>> links;
   std::vector<std::unique_ptr<Listener>> listeners;
@@ -232,7 +232,7 @@ Duration Transport::get_answer_delay() const {
 }
 
 bool Transport::is_saturated() const {
-  const transport::ShardContext& context = implementation_->context;
+  const transport::TransportContext& context = implementation_->context;
   return context.loop.measure_utilization() > kSaturatedUtilization &&
          (context.read_delay > kSaturatedReadDelay ||
           context.pool.get_used_bytes(Reserve::kInput) > context.pool.get_share_bytes(Reserve::kInput) / 4);
@@ -243,7 +243,7 @@ double Transport::take_max_frame_rate() {
 }
 
 TransportStatus Transport::get_status() const {
-  const transport::ShardContext& context = implementation_->context;
+  const transport::TransportContext& context = implementation_->context;
   TransportStatus status{
       .connection_count = implementation_->handshakes.get_connection_count(),
       .granted_credit_bytes = context.input_reserve.get_promised_bytes() +

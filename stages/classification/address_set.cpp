@@ -8,7 +8,7 @@
 #include <endian.h>
 
 #include "stages/events/text.h"
-#include "stages/reassembly/byte_order.h"
+#include "stages/packet_parsing/byte_order.h"
 
 namespace eagerpipe {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "stages/reassembly/byte_order.h"
-#include "stages/reassembly/capture_parser.h"
+#include "stages/packet_parsing/byte_order.h"
+#include "stages/packet_parsing/capture_parser.h"
 #include "stages/reassembly/entropy.h"
 
 namespace eagerpipe {

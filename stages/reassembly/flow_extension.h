@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "eagerpipe/serialization.h"
-#include "stages/reassembly/flow_key.h"
+#include "stages/packet_parsing/flow_key.h"
 
 namespace eagerpipe {
 

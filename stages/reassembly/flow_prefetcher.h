@@ -1,8 +1,8 @@
 #pragma once
 
-#include "stages/reassembly/capture_reader.h"
+#include "stages/packet_parsing/capture_reader.h"
+#include "stages/packet_parsing/lane_records.h"
 #include "stages/reassembly/flow_table.h"
-#include "stages/reassembly/lane_records.h"
 
 namespace eagerpipe {
 

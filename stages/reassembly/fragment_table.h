@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "stages/reassembly/flow_key.h"
+#include "stages/packet_parsing/flow_key.h"
 #include "stages/reassembly/segment_buffer.h"
 #include "stages/reassembly/stream_context.h"
 

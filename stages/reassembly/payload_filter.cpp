@@ -9,7 +9,7 @@
 #include "stages/events/text.h"
 #include "stages/events/tls_limits.h"
 #include "stages/events/tls_retry.h"
-#include "stages/reassembly/byte_order.h"
+#include "stages/packet_parsing/byte_order.h"
 
 namespace eagerpipe {
 namespace {

@@ -4,12 +4,12 @@
 
 #include <fmt/core.h>
 
-#include "stages/reassembly/capture_reader.h"
+#include "stages/packet_parsing/capture_reader.h"
+#include "stages/packet_parsing/frame_check_sequence.h"
+#include "stages/packet_parsing/lane_records.h"
 #include "stages/reassembly/flow_prefetcher.h"
 #include "stages/reassembly/flow_tracker.h"
 #include "stages/reassembly/fragment_table.h"
-#include "stages/reassembly/frame_check_sequence.h"
-#include "stages/reassembly/lane_records.h"
 #include "stages/reassembly/time_jump_buffer.h"
 
 namespace eagerpipe {

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "eagerpipe/serialization.h"
-#include "stages/reassembly/packet_decoder.h"
+#include "stages/packet_parsing/packet_decoder.h"
 
 namespace eagerpipe {
 

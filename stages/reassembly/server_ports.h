@@ -1,6 +1,6 @@
 #pragma once
 
-#include "stages/reassembly/packet_decoder.h"
+#include "stages/packet_parsing/packet_decoder.h"
 
 namespace eagerpipe {
 

@@ -1,6 +1,6 @@
 #include "stages/reassembly/stream_context.h"
 
-#include "stages/reassembly/capture_parser.h"
+#include "stages/packet_parsing/capture_parser.h"
 
 namespace eagerpipe {
 namespace {

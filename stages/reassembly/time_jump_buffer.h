@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "eagerpipe/serialization.h"
-#include "stages/reassembly/capture_parser.h"
+#include "stages/packet_parsing/capture_parser.h"
 #include "stages/reassembly/settings.h"
 
 namespace eagerpipe {

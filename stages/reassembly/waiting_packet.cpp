@@ -1,6 +1,6 @@
 #include "stages/reassembly/waiting_packet.h"
 
-#include "stages/reassembly/capture_parser.h"
+#include "stages/packet_parsing/capture_parser.h"
 #include "stages/reassembly/flow_extension.h"
 
 namespace eagerpipe {

@@ -3,7 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "eagerpipe/serialization.h"
-#include "stages/reassembly/flow_key.h"
+#include "stages/packet_parsing/flow_key.h"
 
 namespace eagerpipe {
 

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "stages/reassembly/byte_order.h"
+#include "stages/packet_parsing/byte_order.h"
 #include "tests/decode/capture_script.h"
 #include "tests/decode/http_messages.h"
 

@@ -1,7 +1,7 @@
 // A link type, a count of missing bytes and one frame. The frame ends with the input, so every over-read is detected.
 #include "base/error.h"
-#include "stages/reassembly/byte_order.h"
-#include "stages/reassembly/packet_decoder.h"
+#include "stages/packet_parsing/byte_order.h"
+#include "stages/packet_parsing/packet_decoder.h"
 #include "stages/reassembly/payload_filter.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

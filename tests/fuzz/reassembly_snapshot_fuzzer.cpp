@@ -1,7 +1,7 @@
 // Any bytes as a snapshot: it is refused, or the stream continues from it. The input is a 16-bit snapshot size, the
 // snapshot and the capture bytes that follow it.
 #include "eagerpipe/stage_testing.h"
-#include "stages/reassembly/byte_order.h"
+#include "stages/packet_parsing/byte_order.h"
 #include "stages/reassembly/reassembly_stage.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
-#include "client/stream_checksum.h"
+#include "base/stream_checksum.h"
 
 namespace eagerpipe {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/stream_checksum.h"
 #include "capture/chunk_buffers.h"
-#include "client/stream_checksum.h"
 #include "eagerpipe/serialization.h"
 #include "tests/base/temporary_directory.h"
 

@@ -11,8 +11,8 @@
 
 #include "base/files.h"
 #include "base/hash.h"
+#include "base/stream_checksum.h"
 #include "capture/capture_scanner.h"
-#include "client/stream_checksum.h"
 #include "eagerpipe/serialization.h"
 
 namespace eagerpipe {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "eagerpipe/bytes.h"
-#include "stages/reassembly/capture_framer.h"
+#include "stages/packet_parsing/capture_framer.h"
 
 namespace eagerpipe {
 

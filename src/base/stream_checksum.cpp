@@ -1,4 +1,4 @@
-#include "client/stream_checksum.h"
+#include "base/stream_checksum.h"
 
 #include <algorithm>
 

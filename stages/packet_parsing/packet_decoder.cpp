@@ -1,8 +1,8 @@
-#include "stages/reassembly/packet_decoder.h"
+#include "stages/packet_parsing/packet_decoder.h"
 
 #include <utility>
 
-#include "stages/reassembly/packet_layers.h"
+#include "stages/packet_parsing/packet_layers.h"
 
 namespace eagerpipe {
 namespace packet_layers {

@@ -5,7 +5,7 @@
 #include <cstdint>
 
 #include "eagerpipe/records.h"
-#include "stages/reassembly/byte_order.h"
+#include "stages/packet_parsing/byte_order.h"
 
 namespace eagerpipe {
 

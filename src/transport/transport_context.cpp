@@ -1,4 +1,4 @@
-#include "transport/shard_context.h"
+#include "transport/transport_context.h"
 
 #include <algorithm>
 
@@ -70,8 +70,8 @@ void RecoveryPacer::tick() {
   allowance_bytes_ = std::max(allowance_bytes_, kMinRecoveryBytesPerTick);
 }
 
-ShardContext::ShardContext(EventLoop& loop, Network& network, BufferPool& pool, TransportSettings settings,
-                           std::string credential, Callbacks callbacks)
+TransportContext::TransportContext(EventLoop& loop, Network& network, BufferPool& pool, TransportSettings settings,
+                                   std::string credential, Callbacks callbacks)
     : loop(loop),
       network(network),
       pool(pool),
@@ -97,13 +97,13 @@ ShardContext::ShardContext(EventLoop& loop, Network& network, BufferPool& pool, 
   }
 }
 
-ShardContext::~ShardContext() {
+TransportContext::~TransportContext() {
   pool.notify_on_release(Reserve::kInput, nullptr);
   pool.notify_on_release(Reserve::kReplicationInput, nullptr);
   pool.notify_on_release(Reserve::kOutput, nullptr);
 }
 
-void ShardContext::request_tick(Duration interval) {
+void TransportContext::request_tick(Duration interval) {
   const TimePoint now = loop.get_time();
   if (next_tick_time > now + interval) {
     next_tick_time = now + interval - (now.time_since_epoch() + settings.tick_offset) % interval;
@@ -111,19 +111,19 @@ void ShardContext::request_tick(Duration interval) {
   }
 }
 
-double ShardContext::get_lag_factor() const {
+double TransportContext::get_lag_factor() const {
   return std::clamp(to_seconds(read_delay) / to_seconds(kNormalReadDelay), 1.0, kMaxLagFactor);
 }
 
-double ShardContext::get_min_window_factor() const {
+double TransportContext::get_min_window_factor() const {
   return std::clamp(to_seconds(tick_delay) / to_seconds(kNormalTickDelay), 1.0, kMaxLagFactor);
 }
 
-void ShardContext::wait_for_release(Reserve reserve) {
+void TransportContext::wait_for_release(Reserve reserve) {
   pool.notify_on_release(reserve, [this] { serve_task.schedule(); });
 }
 
-void ShardContext::discard(std::unique_ptr<Connection> connection) {
+void TransportContext::discard(std::unique_ptr<Connection> connection) {
   connection->close();
   discarded_connections.push_back(std::move(connection));
   garbage_task.schedule();

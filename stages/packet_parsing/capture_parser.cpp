@@ -1,4 +1,4 @@
-#include "stages/reassembly/capture_parser.h"
+#include "stages/packet_parsing/capture_parser.h"
 
 #include <algorithm>
 

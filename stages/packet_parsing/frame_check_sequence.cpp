@@ -1,8 +1,8 @@
-#include "stages/reassembly/frame_check_sequence.h"
+#include "stages/packet_parsing/frame_check_sequence.h"
 
 #include <zlib.h>
 
-#include "stages/reassembly/packet_layers.h"
+#include "stages/packet_parsing/packet_layers.h"
 
 namespace eagerpipe {
 

@@ -1,4 +1,4 @@
-#include "stages/reassembly/capture_framer.h"
+#include "stages/packet_parsing/capture_framer.h"
 
 #include <fmt/format.h>
 

@@ -2,8 +2,8 @@
 
 #include <bit>
 
-#include "stages/reassembly/byte_order.h"
-#include "stages/reassembly/packet_decoder.h"
+#include "stages/packet_parsing/byte_order.h"
+#include "stages/packet_parsing/packet_decoder.h"
 
 namespace eagerpipe {
 

@@ -1,7 +1,7 @@
 // Unencrypted IEEE 802.11 data frames: whole ones, fragments and aggregates.
 #include <optional>
 
-#include "stages/reassembly/packet_layers.h"
+#include "stages/packet_parsing/packet_layers.h"
 
 namespace eagerpipe::packet_layers {
 namespace {

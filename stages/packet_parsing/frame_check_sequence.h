@@ -1,8 +1,8 @@
 // IP lengths exclude a frame check sequence, unless a packet broker has cut the frame and appended a new one.
 #pragma once
 
-#include "stages/reassembly/capture_parser.h"
-#include "stages/reassembly/packet_decoder.h"
+#include "stages/packet_parsing/capture_parser.h"
+#include "stages/packet_parsing/packet_decoder.h"
 
 namespace eagerpipe {
 

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "eagerpipe/serialization.h"
-#include "stages/reassembly/aligned_cut.h"
-#include "stages/reassembly/capture_parser.h"
+#include "stages/packet_parsing/aligned_cut.h"
+#include "stages/packet_parsing/capture_parser.h"
 
 namespace eagerpipe {
 

@@ -1,5 +1,5 @@
 // Tunnels over IP and UDP. Each decoder returns kDecoded, with `packet` unchanged, for contents that it cannot decode.
-#include "stages/reassembly/packet_layers.h"
+#include "stages/packet_parsing/packet_layers.h"
 
 namespace eagerpipe::packet_layers {
 namespace {

@@ -1,8 +1,8 @@
 // The ones' complement sum is the same for any word size and byte order (RFC 1071).
 #include <cstring>
 
-#include "stages/reassembly/byte_order.h"
-#include "stages/reassembly/packet_decoder.h"
+#include "stages/packet_parsing/byte_order.h"
+#include "stages/packet_parsing/packet_decoder.h"
 
 namespace eagerpipe {
 namespace {

@@ -1,10 +1,10 @@
-#include "stages/reassembly/aligned_cut.h"
+#include "stages/packet_parsing/aligned_cut.h"
 
 #include <algorithm>
 #include <cstring>
 
-#include "stages/reassembly/packet_decoder.h"
-#include "stages/reassembly/pcap_header_search.h"
+#include "stages/packet_parsing/packet_decoder.h"
+#include "stages/packet_parsing/pcap_header_search.h"
 
 namespace eagerpipe {
 namespace {

@@ -1,8 +1,8 @@
 // What the decoders of link layers, IP and tunnels share. They call each other, because tunnels nest the layers.
 #pragma once
 
-#include "stages/reassembly/byte_order.h"
-#include "stages/reassembly/packet_decoder.h"
+#include "stages/packet_parsing/byte_order.h"
+#include "stages/packet_parsing/packet_decoder.h"
 
 namespace eagerpipe::packet_layers {
 

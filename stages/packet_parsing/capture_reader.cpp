@@ -1,10 +1,10 @@
-#include "stages/reassembly/capture_reader.h"
+#include "stages/packet_parsing/capture_reader.h"
 
 #include <algorithm>
 
 #include <fmt/core.h>
 
-#include "stages/reassembly/aligned_cut.h"
+#include "stages/packet_parsing/aligned_cut.h"
 
 namespace eagerpipe {
 namespace {

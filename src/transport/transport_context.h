@@ -47,16 +47,16 @@ class RecoveryPacer {
 };
 
 /// What the links of one Transport share.
-struct ShardContext {
+struct TransportContext {
   struct Callbacks {
     std::function<void()> tick;
     std::function<void()> serve_waiting_links;
     std::function<void()> collect_garbage;
   };
 
-  ShardContext(EventLoop& loop, Network& network, BufferPool& pool, TransportSettings settings, std::string credential,
-               Callbacks callbacks);
-  ~ShardContext();
+  TransportContext(EventLoop& loop, Network& network, BufferPool& pool, TransportSettings settings,
+                   std::string credential, Callbacks callbacks);
+  ~TransportContext();
 
   InputReserve& get_input_reserve(Service service) {
     return service == Service::kReplication && replication_reserve ? *replication_reserve : input_reserve;

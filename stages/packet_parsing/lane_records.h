@@ -2,7 +2,7 @@
 #pragma once
 
 #include "eagerpipe/records.h"
-#include "stages/reassembly/capture_parser.h"
+#include "stages/packet_parsing/capture_parser.h"
 
 namespace eagerpipe {
 

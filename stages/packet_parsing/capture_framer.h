@@ -6,7 +6,7 @@
 #include <string>
 
 #include "eagerpipe/bytes.h"
-#include "stages/reassembly/byte_order.h"
+#include "stages/packet_parsing/byte_order.h"
 
 namespace eagerpipe {
 

@@ -1,5 +1,5 @@
 // The frames and tags between a capture's link header, or a tunnel's header, and IP.
-#include "stages/reassembly/packet_layers.h"
+#include "stages/packet_parsing/packet_layers.h"
 
 namespace eagerpipe::packet_layers {
 namespace {

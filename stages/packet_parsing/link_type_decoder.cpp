@@ -1,5 +1,5 @@
 // The headers of https://www.tcpdump.org/linktypes.html.
-#include "stages/reassembly/packet_layers.h"
+#include "stages/packet_parsing/packet_layers.h"
 
 namespace eagerpipe::packet_layers {
 namespace {

@@ -1,4 +1,4 @@
-#include "stages/reassembly/pcap_header_search.h"
+#include "stages/packet_parsing/pcap_header_search.h"
 
 #include <algorithm>
 #include <bit>
@@ -7,7 +7,7 @@
 #include <immintrin.h>
 #endif
 
-#include "stages/reassembly/capture_framer.h"
+#include "stages/packet_parsing/capture_framer.h"
 
 namespace eagerpipe {
 namespace {

@@ -1,0 +1,1 @@
+eagerpipe_add_library(packet_parsing fmt::fmt ZLIB::ZLIB)
