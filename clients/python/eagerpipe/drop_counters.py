@@ -1,4 +1,4 @@
-"""The cumulative drop counters of a pcapng section, as stages/packet_parsing/capture_parser.cpp reads and encodes them."""
+"""The cumulative drop counters of a pcapng section, as stages/packet_parsing/capture_parser.cpp handles them."""
 
 import struct
 from collections.abc import Iterator
