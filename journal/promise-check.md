@@ -639,6 +639,7 @@ the first power loss lost partitions and the run failed. The same seed passed wi
   A run now reports its scheduler's delay.
 - **24 bulk streams do not fill a pool.** Their windows shrink, and the peak was 31% of the limit. 600 streams reach 49%, of the 55% that a stage's input may take.
 - **A stall of 13.5 s** spanned a power loss of all nodes and the next round's failure, 9.4 s later. Such a round now lasts 10 s longer.
+- **Exit status 12** of a `send` or `export` that started while all nodes were down for 26 s first counted as a violation. It is documented, so such an outage now permits it.
 - **Exit status 11 of `packets`** first counted as a violation whenever only one node was down. The command cannot always know that it has everything, so the check now compares the packets themselves.
 
 ### Findings before the final commit
@@ -650,6 +651,7 @@ the first power loss lost partitions and the run failed. The same seed passed wi
 | With one node down, `packets` no longer noticed that another's archive had been enabled later or deleted (found by reading) | A stated limit |
 | In one of three rolling restarts, a new Python stream's first result took **1.1 s**: 0.4 s to open it and 0.7 s for its chunk, during an ingress node's drain | Not traced. Simulations shared its cores. Another run's longest stall was 0.62 s, and the third was one of the starved ones. |
 | Seed 73003192 with `--busy-shards`, one of 11,000 schedules: streams did not end within 60 s, because [snapshots](log-snapshots.md) in a nearly full log cut its rate to a third | Fixed |
+| With another seed and two cores, `packets` lacked the last accepted chunk 1 s after a power loss of all nodes, and exited with 0. That run also stalled for 16.7 s. | Fixed for partitions without a primary. The moment before a new primary's first commit is a [known issue](../docs/known-issues.md). The stall was not traced. |
 | The rule that leaves speculative credit to light links also limits one tenant's distant link to a fifth of the reserve, instead of a third. Without it, the simulated `distant_tap` carried 1.83 instead of 1.19 Gb/s with 256 MiB (one run of 5 s). | Unchanged; the default pool of ingress was doubled instead |
 
 ### Second readings
@@ -663,6 +665,8 @@ the first power loss lost partitions and the run failed. The same seed passed wi
 | Snapshots of the log | A simulator build that wrote them without pause, in parts of 500 bytes, compared each start with a full replay: 342 of 342 were equal, in 2,000 schedules. |
 | `BacklogOfAFailoverYields`, with 0.97 instead of 0.95 | Stricter for the product, and looser for its control, which must still differ by as much |
 | `MoveBudgetTest`, with 5.8% of the partitions per second instead of 4% | Looser, with the budget that it tests. No guarantee depends on it. |
+| `test_control_plane.py`, with 1,100 primaries for a new node instead of 1,200 | Looser. It is the balancer's tolerance, and still fails for the defect that left 962. |
+| Repairs that wait for the elections | They change no quorum rule, and wait for at most 2.5 s. Their build passed 14,000 schedules. |
 | `HeavyStreamReportsItsSlowIngressNode...` | Two tests instead of a search for a seed; equal |
 
 ### Expected failures that had begun to pass
@@ -675,3 +679,35 @@ the first power loss lost partitions and the run failed. The same seed passed wi
 | `FailureBesideNearlyFullStagePorts`, `DiskThatSlowsDownAtTheWrap` | About one in three fails | Unchanged, so they are skipped in some commits |
 | `CrashBesideAHolderWithVerySlowPorts` | 9 of 16 fail, and 10 of 10 with ports at 1% | Ports at 1% |
 | `SmallLogsOnSlowDisks` | None of 16 fails with 300 ms per write, and 6 of 10 with 600 ms | 600 ms |
+
+### Results on the final code
+
+The programs are the release build of `0a05accd`; no C++ source has changed since. `tests/history/run.py DIRECTORY --seed 40 --duration-s 100` took 13 minutes, with two runs at a time on eight cores.
+**All ten profiles passed at their first attempt:** 305 faults, 20,406 streams, 152,773 results per reader, 3,422 packet queries, 34 pipeline changes, 32 indicator changes and 4 recoveries.
+
+| Profile | Faults | Results | Queries; those with exit status 0 | Longest stall, s | Also |
+| --- | --- | --- | --- | --- | --- |
+| `defaults` | 26 | 7,800 | 323; 280 | 4.8 | |
+| `proxy` | 30 | 9,368 | 317; 312 | 5.8 | |
+| `disks` | 22 | 9,817 | 314; 91 | 4.5 | Once two disks are lost, every query of old packets warns |
+| `power_loss` | 17 | 7,694 | 259; 235 | 8.1 | 4 of all nodes |
+| `full_buffers` | 19 | 48,818 | 432; 119 | **21.5**, not judged | 1,388 busy replies; a peak of 60% of the limit |
+| `full_logs` | 21 | 10,202 | 428; 133 | Not measured | 2,814 busy replies |
+| `recover` | 32 | 9,937 | 351; 137 | 2.0 | The budget was exceeded 8 times; 150 of 755 streams were exempt from P1 |
+| `control` | 42 | 10,065 | 417; 413 | 4.1 | 15 streams were closed or aborted |
+| `throughput` | 25 | 29,377 | 273; 273 | 2.1 | Unaffected streams kept at least 0.92 |
+| `rolling_restart` | 71 | 9,695 | 308; 308 | 0.41 | No busy reply |
+
+The load is under 100 Mb/s outside `full_buffers`, so these runs say nothing about P3 near a cluster's capacity, where it has [known misses](../docs/known-issues.md#load).
+
+| Simulation | Failures |
+| --- | --- |
+| 60,000 schedules from seed 80,000,000 | **1** |
+| 30,000 from 81,000,000, with `--archive` | 0 |
+| 10,000 from 82,000,000, with `--busy-shards` | 0 |
+| `sim/planted_bugs/run`, in one run | All 16 bugs were found: 11 by schedules of the cluster, and 5 only by the tests of the log |
+
+**Seed 80034860 is open.** After a power loss and the loss of a sink's disk, full replication does not return. The only partition takes 80% of a sink's capacity, and its consumer has not started. A backfill's target
+then counts as full because of the very copy that it receives (`is_backfill_target_full`), so `replace_full_target` returns to the other retired holder. The two alternate with a new epoch every 0.2 s for the
+90 s that the run lasts, although a fourth sink is empty. The primary keeps its results, and nothing wrong was delivered. Both functions predate this check, but the seed passes on a build from before the changes
+that it covers, with other timing. It was found after the last change of code, so it has a seed and no test.
