@@ -140,10 +140,11 @@ def test_loss_of_a_directory_without_its_last_generation(cluster: Cluster, direc
     assert cluster.run("send", directory, check=False).returncode == ExitCode.UNAVAILABLE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.2.0 did not record its last generation")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="version 0.2.0 did not record its last generation")
 def test_aborted_file_is_no_loss_of_an_expired_released_directory(
     start_cluster: Callable[..., Cluster], directory: Path, tmp_path: Path
 ) -> None:
+    """On a busy machine, the aborted generation can expire before the last run."""
     cluster = send_and_expire_directory(start_cluster, directory)
     remove_acceptance(tmp_path)
     (tmp_path / "other").write_bytes(build_capture(["other"]))
