@@ -128,6 +128,7 @@ identifier by which other notes cite it.
 ## Tests and benchmarks
 
 - [Finding flaky system tests](flaky-tests.md)
+- [The checks of release 0.4.0](release-0.4.0.md)
 - [The time of CI](ci-time.md)
 - [Cluster simulator](simulator.md)
 - [The independent promise check](promise-check.md)

@@ -596,7 +596,7 @@ The first attempt to reproduce the slow disk restarted the other node only once,
 
 ## The check before 0.4.0
 
-A model that had written none of the product's code checked it. The earlier scripts are now [`tests/history`](../tests/history/run.py), with what the last check had left out.
+A model that had written none of the product's code checked it. The earlier scripts are now `tests/history`, with what the last check had left out.
 
 ### Promises and their checks
 
