@@ -8,8 +8,9 @@ The commit is `b16ae018` unless a row names another.
 | Demo | `make demo` in a fresh clone with nothing beside it | Passes, and ends by fetching the 29 packets of one alert |
 | Upgrades under load | `test_live_upgrade.py` with the programs of 0.1.0 (`335842a`), 0.2.0 (`ab4c5db`) and 0.3.0 (`ad1fa52a`) | All three pass |
 | `make test` | As part of `.ci/run` at `0a05accd`, in a separate checkout with a warm build | Passes. **It was not run in a fresh clone.** |
-| `make package`, with profile-guided optimization | A fresh clone of `4d01d7b4`; 93 core-minutes | Builds, installs and passes the steps below. **It was not repeated on the final code.** |
+| `make package`, with profile-guided optimization | Fresh clones of `4d01d7b4` and of the final code, `eac7afef`; 93 core-minutes | Builds, installs and passes the steps below |
 | The packages of the final code | `cpack` of the release build, without a profile | Both pass those steps |
+| Public captures and the outside cases | `f3273bc4` | All 61 captures pass, and 502 of 506 cases. One is a known issue, two use the exporter of 0.1.0, which is now refused, and one assumes two holders. |
 | ASan and UBSan | **355 of the 900 system tests;** time ran out | No sanitizer report. 314 passed, 36 were skipped or are known issues, and 5 failed, as below. |
 
 ## The upgrades

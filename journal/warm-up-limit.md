@@ -35,6 +35,17 @@ These ran at 24 Gb/s without admission. Each row includes the changes above it.
 None passes, and the second row shows that single runs cannot rank them. Ten or twelve pairs of ingress and reassembly nodes, or five decode nodes, were no better. At 22 Gb/s the defaults passed, and
 longer batches failed, so nothing was changed. At 27 Gb/s ingress stays at 93 to 95% after the warm-up, and 25 are delivered.
 
+## The release's other misses
+
+These are of the final comparison, whose passes are in the manual.
+
+| Target | Result | What stands in the way |
+| --- | --- | --- |
+| Twice 0.3.0's capacity with TLS | 12 Gb/s had an elephant p99 of 108, 89 and, on a contended host, 3,348 ms. 0.3.0's runs at 8 and 10 Gb/s had 95 to 142 ms, and a late load generator. | Ingress takes 8.2 to 8.5 cores at 12 Gb/s, as at 22 without TLS. See [its cost](ingress-cost.md#tls). |
+| 1.5 and 3 times Flink | 1.4 and 2.9, at 22 Gb/s, the only load tried. On another VM, 21 Gb/s passed once each against 13.6 and 6.8, which is 1.5 and 3.1. | One run of `passthrough_64k` fell behind after its eighth second, with a saturated reassembly shard and 2,825 stream moves. It was not traced. |
+| No longer stalls than 0.3.0 | `failover_storm` 2.6 s against 2.4, and `peak_failure` 2.9 s against 3.6, in one run each | **`peak_failure` fails, and 0.3.0 passes it.** In a second run, on Zen 5, the failed criterion was the elephants' p99 in seconds 25 to 45: 308 ms against 150. It was not traced. |
+| 40 Gb/s on Zen 5 | 36 and 40 Gb/s got 7 to 42% busy replies, while the host withheld up to a core | The warm-up, as above: ingress shards stay saturated after it. |
+
 ## The third holder's cost
 
 `small_chunks` at 350,000 chunks per second, without a profile. Each entry is now logged three times instead of twice, and [packed](cold-entries.md).
@@ -50,3 +61,4 @@ With larger chunks the releases are about equal: `kinsale_short_flows` at 5 Gb/s
 
 Wrong guess: `kinsale` collapses on a disk at a quarter of its rate. `dd` wrote 2.2 GB/s, but that was the host's cache. After about 8 GB the virtual disk sustains 480 MB/s, and the logs' preallocation
 uses up that burst. The logs write 2.6 bytes per input byte at 2 Gb/s: two copies, padding, and the results.
+At 1.3 Gb/s, which by that ratio is about 90% of the sustained rate, the p99 was 42 ms for elephants. The disk's burst credit during those 12 s is unknown, so this does not prove the target of 70% for a long run.

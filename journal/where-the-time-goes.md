@@ -2,7 +2,18 @@
 
 This entry is about one machine. [The full size](full-size.md) has its own.
 
-## At the capacity
+## Release 0.4.0 at its capacity
+
+The profile-guided build of `4eb0116e` at 22 Gb/s on a quiet Zen 3 VM, as the median of three runs of 12 s that passed. A typical chunk took 20 ms against a limit of 1.1, and the slowest 1% from 39 ms, or 69 for elephants.
+
+| | Ingress | Reassembly | Decode | Features; classification | Sink | Generator |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cores after the warm-up | 8.0 | 4.8 | 0.9 | 0.5; 0.5 | 1.4 | 2.8 |
+| The busiest shard: in the warm-up; afterwards | 83%; 76% | 75%; 46% | 88%; 29% | | 81%; 47% | |
+
+That is 7.0 core-s/GB with the generator, against [the limit](#how-the-limit-is-counted) of 4.0, and the capacity is a third of that limit's 64 Gb/s. [The warm-up saturates the machine first](warm-up-limit.md), and ingress next.
+
+## An earlier commit on faster cores
 
 `1901eab6` at 32 Gb/s on an idle Zen 5 VM with 32 vCPUs, in one run of 14 s that passed. A typical chunk took 17 ms, and the slowest 1% from 32 ms.
 
