@@ -40,3 +40,8 @@ A repeated `consumer delete` or `node remove` exits with 65 and says that an att
 wait until the first attempt is stored. No test met this case.
 
 Linux shares a busy CPU between sessions first. Each node of `up` has its own, so a node that a test started in pytest's session got far less. It now gets its own too.
+
+## A reused process identifier
+
+`test_failing_snapshot_or_destructor_costs_no_result` once counted two ended nodes, and a moment later one. The tests asked only whether a node's pid existed, and a machine with 32,768 identifiers reuses
+them during a run, also for threads. That cause is inferred: both nodes had logged their end. The tests now also compare the start time in `cluster.json`, as `up` and `down` do.

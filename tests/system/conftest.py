@@ -100,6 +100,16 @@ def is_process_running(pid: int) -> bool:
     return "\nState:\tZ" not in status or "\nThreads:\t1\n" not in status
 
 
+def is_node_running(node: dict[str, Any]) -> bool:
+    """`node` is an entry of cluster.json. A test run can use every pid within seconds, so its start time counts too."""
+    start_ticks_index = 19
+    try:
+        fields = Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return int(fields[start_ticks_index]) == node["start_ticks"] and is_process_running(node["pid"])
+
+
 class Cluster:
     """A directory of `eagerpipe up`. Processes are named as in cluster.json: "ingress-0", "etcd-2".
 
@@ -125,7 +135,7 @@ class Cluster:
     def _count_exits(self) -> None:
         for node in self.get_nodes() if (self.directory / "cluster.json").exists() else []:
             is_watched = node["role"] != "etcd" and node["pid"] and node["pid"] not in self._accounted_pids
-            if is_watched and not is_process_running(node["pid"]):
+            if is_watched and not is_node_running(node):
                 self._accounted_pids.add(node["pid"])
                 self._exit_counts[node["role"]] += 1
 
@@ -188,7 +198,7 @@ class Cluster:
         for signal_number in (signal.SIGSTOP, signal.SIGKILL):
             for node in nodes:
                 os.kill(node["pid"], signal_number)
-        wait_until(lambda: not any(is_process_running(node["pid"]) for node in nodes), f"{names} have exited")
+        wait_until(lambda: not any(is_node_running(node) for node in nodes), f"{names} have exited")
         for node in nodes if lose_disk else []:
             shutil.rmtree(node["data_directory"])
 

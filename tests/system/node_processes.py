@@ -3,11 +3,11 @@
 import shutil
 import subprocess
 
-from conftest import PROGRAM, Cluster, is_process_running, wait_until
+from conftest import PROGRAM, Cluster, is_node_running, wait_until
 
 
 def wait_for_exit(node: dict) -> None:
-    wait_until(lambda: not is_process_running(node["pid"]), f"{node['name']} has exited")
+    wait_until(lambda: not is_node_running(node), f"{node['name']} has exited")
 
 
 def start_node(cluster: Cluster, name: str, *settings: str) -> subprocess.Popen:

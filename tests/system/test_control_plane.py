@@ -7,7 +7,16 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import PROGRAM, Cluster, ExitCode, is_process_running, parse_lines, run_eagerpipe, wait_until
+from conftest import (
+    PROGRAM,
+    Cluster,
+    ExitCode,
+    is_node_running,
+    is_process_running,
+    parse_lines,
+    run_eagerpipe,
+    wait_until,
+)
 
 # A third of 4,096 partitions, less the 18% that the balancer tolerates once a new term has interrupted its moves.
 MIN_SHARE = 1100
@@ -31,7 +40,7 @@ def test_down_and_up_keep_results(cluster, capture):
     send_and_compare(cluster, capture, "first")
     cluster.run("status")
     cluster.down()
-    assert not any(is_process_running(node["pid"]) for node in cluster.get_nodes())
+    assert not any(is_node_running(node) for node in cluster.get_nodes())
     assert cluster.run("status", check=False).returncode == ExitCode.UNREACHABLE
     cluster.up()
     cluster.wait_until_healthy()

@@ -11,7 +11,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from conftest import ExitCode, is_process_running, run_eagerpipe, wait_until
+from conftest import ExitCode, is_node_running, run_eagerpipe, wait_until
 from stream_results import SMALL_CLUSTER, generate_capture
 
 EMULATED_CLUSTER = SMALL_CLUSTER.replace("[nodes]\n", "[nodes]\nport_rates_mbit_s = [1000, 1000, 1000, 1000]\n")
@@ -179,7 +179,7 @@ def test_top_and_histograms_show_a_slow_disk(start_cluster, tmp_path):
 def test_sighup_drains_the_node(start_cluster):
     cluster = start_cluster(SMALL_CLUSTER)
     cluster.send_signal("ingress-1", signal.SIGHUP)
-    wait_until(lambda: not is_process_running(cluster.get_node("ingress-1")["pid"]), "ingress-1 has exited")
+    wait_until(lambda: not is_node_running(cluster.get_node("ingress-1")), "ingress-1 has exited")
     assert "draining" in (cluster.directory / "logs/ingress-1.log").read_text()
 
 

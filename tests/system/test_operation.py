@@ -15,7 +15,7 @@ from conftest import (
     TIMEOUT_S,
     Cluster,
     ExitCode,
-    is_process_running,
+    is_node_running,
     run_eagerpipe,
     wait_until,
 )
@@ -82,7 +82,7 @@ def test_failed_start_leaves_nothing_running(start_cluster):
     (cluster.directory / "config/decode-0.toml").write_text("node.name = 5")
     result = cluster.run("up", "--detach", check=False)
     assert "decode-0 has exited" in result.stderr and "node.name = 5" in result.stderr
-    assert not any(is_process_running(node["pid"]) for node in cluster.get_nodes())
+    assert not any(is_node_running(node) for node in cluster.get_nodes())
     cluster.allow_exit_of_each_node()
 
 
@@ -94,7 +94,7 @@ def test_foreground_cluster_stops_on_sigint(tmp_path):
         cluster.allow_exit_of_each_node()
         process.send_signal(signal.SIGINT)
         assert process.wait(timeout=60) == 0
-        assert not any(is_process_running(node["pid"]) for node in cluster.get_nodes())
+        assert not any(is_node_running(node) for node in cluster.get_nodes())
     finally:
         cluster.close()
 

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from conftest import BUILD_DIRECTORY, SOURCE_DIRECTORY, Cluster, ExitCode, is_process_running, wait_until
+from conftest import BUILD_DIRECTORY, SOURCE_DIRECTORY, Cluster, ExitCode, is_node_running, wait_until
 from stream_results import analyze, generate_capture, get_chunks, group_by_stream
 
 BUILDS = {number: BUILD_DIRECTORY / f"tests/libupgrade_plugin_{number}.so" for number in (1, 2)}
@@ -118,7 +118,7 @@ def test_unusable_version_is_refused_with_node_and_cause(start_cluster: Callable
     assert "call_timeout_s" in get_refusal(cluster, BUILDS[1], {}, call_timeout_s=0)
     assert "only settings can change" in get_refusal(cluster, Path("synthetic"), {})
     assert list_versions(cluster) == [1]
-    assert all(is_process_running(node["pid"]) for node in cluster.get_nodes())
+    assert all(is_node_running(node) for node in cluster.get_nodes())
 
     config = write_pipeline(tmp_path / "timeout.toml", BUILDS[1], "[pipeline]\ncall_timeout_s = 20\n")
     for _attempt in range(2):

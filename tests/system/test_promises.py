@@ -16,7 +16,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from conftest import PROGRAM, is_process_running, wait_until
+from conftest import PROGRAM, is_node_running, wait_until
 from random_faults import ROLES, RandomFaults
 from recorded_load import BUSY, CHUNK_HEADER, Delivery, Record, RecordedLoad, StreamRecord, TapMessage
 from recorded_load import CHUNKS_ACCEPTED as ACCEPTED
@@ -165,7 +165,7 @@ def test_rolling_restart_causes_no_busy_reply(start_load):
     for node in cluster.get_nodes():
         print(f"{time.strftime('%T')} restart of {node['name']}")
         cluster.send_signal(node["name"], signal.SIGTERM)
-        wait_until(lambda pid=node["pid"]: not is_process_running(pid), f"{node['name']} has exited")
+        wait_until(lambda node=node: not is_node_running(node), f"{node['name']} has exited")
         cluster.up()
         cluster.wait_until_healthy()
     record = load.finish()

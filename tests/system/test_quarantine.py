@@ -4,7 +4,7 @@ import signal
 
 import eagerpipe
 import pytest
-from conftest import BUILD_DIRECTORY, is_process_running, parse_lines
+from conftest import BUILD_DIRECTORY, is_node_running, parse_lines
 from numbered_packets import PCAP_HEADER, build_record, make_names
 from stream_results import analyze, get_chunks, group_by_stream
 
@@ -40,7 +40,7 @@ def test_poison_chunk_is_quarantined_and_its_stream_continues(start_cluster, cap
     assert [event["sequence"] for event in events if event["event_type"] == "error"] == [3]
     packet_counts = [chunk["packet_count"] for chunk in get_chunks(expected)]
     assert [chunk["packet_count"] for chunk in get_chunks(events)] == [*packet_counts[:3], 0, *packet_counts[4:]]
-    assert sum(not is_process_running(node["pid"]) for node in cluster.get_nodes()) == exit_count
+    assert sum(not is_node_running(node) for node in cluster.get_nodes()) == exit_count
 
     [quarantine] = parse_lines(cluster.run("quarantine", "list").stdout)
     assert (quarantine["name"], quarantine["sequence"]) == (failure, 3)
@@ -64,7 +64,7 @@ def test_poison_chunk_costs_one_node_when_its_route_closes_before_the_report_arr
     cluster.run("send", "--chunk-bytes", 200_000, poison)
 
     assert [event["sequence"] for event in cluster.read_results(1) if event["event_type"] == "error"] == [3]
-    assert sum(not is_process_running(node["pid"]) for node in cluster.get_nodes()) == 1
+    assert sum(not is_node_running(node) for node in cluster.get_nodes()) == 1
 
 
 @pytest.mark.parametrize(

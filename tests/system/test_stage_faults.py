@@ -7,7 +7,7 @@ from pathlib import Path
 
 import eagerpipe
 import pytest
-from conftest import BUILD_DIRECTORY, Cluster, is_process_running, wait_until
+from conftest import BUILD_DIRECTORY, Cluster, is_node_running, wait_until
 from numbered_packets import build_capture, wait_for_query
 from stream_results import SMALL_CLUSTER, analyze, get_chunks
 
@@ -48,7 +48,7 @@ def wait_for_log_line(cluster: Cluster, text: str) -> str:
 
 
 def count_dead_nodes(cluster: Cluster) -> int:
-    return sum(not is_process_running(node["pid"]) for node in cluster.get_nodes())
+    return sum(not is_node_running(node) for node in cluster.get_nodes())
 
 
 def check_other_stream_and_node_count(cluster: Cluster, capture: Path, dead_count: int) -> None:

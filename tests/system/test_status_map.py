@@ -6,7 +6,7 @@ import random
 import threading
 import tomllib
 
-from conftest import ExitCode, is_process_running, run_eagerpipe, wait_until
+from conftest import ExitCode, is_node_running, run_eagerpipe, wait_until
 from node_processes import get_map_entry, list_data_node_names, list_names, start_node
 
 CONFIG = (
@@ -91,7 +91,7 @@ def test_down_signals_no_process_of_a_later_boot(start_cluster):
     path.write_text(json.dumps(json.loads(text) | {"boot_id": "earlier"}))
     cluster.run("down")
     path.write_text(text)
-    assert all(is_process_running(node["pid"]) for node in cluster.get_nodes())
+    assert all(is_node_running(node) for node in cluster.get_nodes())
 
 
 def test_status_misses_a_controller_that_has_never_joined(start_cluster):
